@@ -14,4 +14,4 @@ State: partly fixed
 
 **Cost.** A planned vehicle that never reported is raised too, if its shard has lost a file of the past hour.
 
-**What is left.** Without a plan's limit, `dark` needs a lonely place, and no fix is possible once the place is lost. Nor can an alarm be raised whose file was lost before triage read it.
+**What is left.** Without a plan's limit, `dark` needs a lonely place, and no fix is possible once the place is lost: a truck that went dark in its yard leaves the same data. `open_N124_*`, in `triage/tests/guard`, shows it. Nor can an alarm be raised whose file was lost before triage read it.

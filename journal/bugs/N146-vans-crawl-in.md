@@ -19,4 +19,7 @@ State: partly fixed
 **Slow trackers.** Four of 400 were still missed: the truck's last leg before its arrival had begun at full speed, and the vans' legs later. A van that came half as far as the truck in the same time is now no company either.
 `a_slow_trackers_last_fast_leg_does_not_outpace_the_vans_that_came_with_it` has those four seeds, which were seen to fail.
 
-**Left.** Vans that come at under about 2.5 km/h can pass for standing. At 1.4 km/h, one stop in ten is missed: `open_N146_vans_that_creep_in_with_a_truck_at_walking_pace_are_no_company`.
+**Walking pace.** At 1.4 and 2.4 km/h, 7 and 18 of 100 stops were missed. Noise made the truck seem to leave a stand at over 3 km/h, and so to arrive anew after the vans. Its mean speed since the stand began now counts too.
+`vans_that_creep_in_with_a_truck_at_walking_pace_*` was the expected failure, and misses none of 60 at either speed.
+
+**Left.** At 1 km/h, 3 of 60 are still missed, against 13 of 100 before. The cause was not found: `open_N146_*`.

@@ -1,6 +1,6 @@
 # N185: an alarm without its zone was told many times
 
-State: partly fixed. It came with the fix of N205, and no release has it.
+State: fixed. It came with the fix of N205, and no release has it.
 
 **Found by** an independent tester (a model), with a script on a cluster.
 
@@ -14,4 +14,6 @@ State: partly fixed. It came with the fix of N205, and no release has it.
 
 **Cost.** Such a state is raised anew if its reports are held up for over two minutes.
 
-**What is left.** An SOS without its zone that is sent again with the zone is stored and raised twice, since the two rows share no time. `open_N185_*` shows it. Undoing N205 would refuse a live SOS, which is worse.
+**Sent again with its zone.** Such an SOS was raised twice, since the two rows shared no time. The stand-in now keeps the local time within eight hours.
+A press is the told one if it has that name and place, some zone gives it that local time, and it is not dated after that arrival. Each excuses only one.
+`a_press_that_is_sent_again_with_its_zone_*` was the expected failure. The export has both rows, as they were sent.

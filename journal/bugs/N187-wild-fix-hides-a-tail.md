@@ -14,4 +14,7 @@ State: partly fixed
 
 **Cost.** Each comparison fits the fixes twice. The towns' scores are in [the journal of tails](../tails-by-their-way.md).
 
-**Still open.** With 30 s between fixes, a wild one can land where the other vehicle may have driven, or hide the first sighting. In the test that changes under a tenth of the verdicts on cars with five or three turns. `open_N187_*` shows it. Dropping whichever fix saves the longer detour has not been tried.
+**Still open.** With 30 s between fixes, a wild one can land where the other vehicle may have driven, or hide the first sighting. In the test that changes under a tenth of the verdicts on cars with five or three turns. `open_N187_*` shows it.
+
+**Tried and failed.** [Dropping a fix that takes 1.3 times the speed of both vehicles](../experiments/N187-drop-rushed-fixes.patch) found 24 of 40 five-turn tails, against 37, and left the 3 false ones.
+A fix 360 m off after 30 s needs only about 90 km/h, so a true detour gives the same fixes.

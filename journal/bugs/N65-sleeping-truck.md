@@ -1,6 +1,6 @@
 # N65: a truck that gets its plan while its tracker is off raises no `exit`
 
-State: partly fixed
+State: fixed, within a stated limit
 
 **Found by** an independent tester (a model).
 
@@ -14,5 +14,8 @@ State: partly fixed
 
 **Cost.** Two more fixes in a dark truck's row.
 
-**Left.** A truck that was neither guarded nor heard in the hour before its plan has no known place, as the manual's limits say. Sixteen are looked up in a slice.
-`open_N65_a_truck_that_has_slept_for_over_an_hour_before_its_plan_may_not_leave` shows it. No fix has been tried: `scan` and `verify` keep only an hour of fixes, and would have to find the same last one as a cluster.
+**Longer sleeps.** A truck that had not been heard in the hour before its plan had no known place. Its past is now read backwards, an hour in each slice, for up to four days. That finds only its secure zone, and raises no `dark`.
+`scan` and `verify` keep each vehicle's last two minutes for as long, so they find the same. `a_truck_that_has_slept_for_hours_*` was the expected failure.
+
+**Its cost and limit.** One more read, of 64 vehicle-hours, in each slice while any is sought. A night takes two minutes for each 64 trucks, and one that leaves before it is found raises nothing.
+A read that takes over 5 s ends all searches, so that a dead store holds alerts only once. `verify --triage` may then differ.

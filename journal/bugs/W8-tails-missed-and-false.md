@@ -14,4 +14,4 @@ State: partly fixed
 
 **Cost.** That of N69.
 
-**Left.** A tail that sets off from the truck's own yard sends the same fixes as a colleague with the same customer. How slowly large fleets learn places has not changed.
+**Left.** A tail that sets off from the truck's own yard sends the same fixes as a colleague with the same customer, so no fix is possible for it. `open_W8_*`, in `triage/tests/guard`, shows it. How slowly large fleets learn places has not changed.

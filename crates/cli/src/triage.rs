@@ -6,7 +6,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Error, Result};
-use convoy_core::{Fix, Millis, ReceivedBatch, Settings, SettingsChange, Slice, SliceEvents};
+use convoy_core::{
+    Alarms, Fix, Millis, Point, ReceivedBatch, Settings, SettingsChange, Slice, SliceEvents,
+    Vehicle,
+};
 use convoy_dispatch::RuleFiles;
 use convoy_triage::{Conditions, Local, Rules};
 
@@ -58,7 +61,12 @@ pub struct Triage {
     rules: Arc<dyn Rules>,
     settings: Settings,
     changes: Vec<SettingsChange>,
+    /// How often each row came that may have been kept, less the times that it was saved.
+    unsaved: BTreeMap<Row, u32>,
 }
+
+/// When it was received, its vehicle, and its time, place and alarms.
+type Row = (Millis, Vehicle, Millis, Point, Alarms);
 
 impl Triage {
     pub fn new(
@@ -67,19 +75,29 @@ impl Triage {
         rules: Arc<dyn Rules>,
         first: Slice,
     ) -> Self {
-        Self { local: Local::new(&settings, first - 1), rules, settings, changes }
+        let (local, unsaved) = (Local::new(&settings, first - 1), BTreeMap::new());
+        Self { local, rules, settings, changes, unsaved }
+    }
+
+    fn if_it_may_be_kept(&self, (vehicle, fix, at_ms): (&[u8], Fix, Millis)) -> Option<Row> {
+        (!fix.alarms.is_empty() || fix.time_ms < at_ms - self.settings.lateness_ms)
+            .then(|| (at_ms, Vehicle::from_utf8_lossy(vehicle), fix.time_ms, fix.point, fix.alarms))
     }
 
     /// Takes a fix that was saved in time.
     pub fn add(&mut self, vehicle: &[u8], fix: Fix, received_ms: Millis) {
         self.local.fixes.add(vehicle, [(fix, received_ms)]);
+        let row = self.if_it_may_be_kept((vehicle, fix, received_ms));
+        if let Some(count) = row.and_then(|it| self.unsaved.get_mut(&it)) {
+            *count = count.saturating_sub(1);
+        }
     }
 
-    /// Takes the alarms of rows, whether those are timely or not, and the late fixes that may place one.
+    /// Takes rows for their alarms and late fixes. Those that [`Self::add`] does not get afterwards count as kept.
     pub fn add_alarms(&mut self, batches: &[ReceivedBatch]) {
-        for (vehicle, fix, received_ms) in batches.iter().flat_map(ReceivedBatch::iter) {
-            if !fix.alarms.is_empty() || fix.time_ms < received_ms - self.settings.lateness_ms {
-                self.local.fixes.add_kept(vehicle, fix, received_ms);
+        for row in batches.iter().flat_map(ReceivedBatch::iter) {
+            if let Some(row) = self.if_it_may_be_kept(row) {
+                *self.unsaved.entry(row).or_default() += 1;
             }
         }
     }
@@ -97,6 +115,14 @@ impl Triage {
         events: &SliceEvents,
     ) -> BTreeMap<Slice, Vec<u8>> {
         let settings = self.settings.at(&self.changes, events.slice).settings;
+        while let Some(first) = self.unsaved.first_entry()
+            && first.key().0 < settings.close_of(events.slice)
+        {
+            let ((received_ms, vehicle, time_ms, point, alarms), count) = first.remove_entry();
+            let fix = Fix { alarms, ..Fix::new(time_ms, point) };
+            (0..count)
+                .for_each(|_| self.local.fixes.add_kept(vehicle.as_bytes(), fix, received_ms));
+        }
         let render = |(slice, entries): (Slice, Vec<_>)| {
             let (mut text, after) =
                 (Vec::new(), if slice == events.slice { events.events.len() } else { 0 });
@@ -107,5 +133,28 @@ impl Triage {
             (slice, text)
         };
         self.local.reach(settings, conditions, events).into_iter().map(render).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::evidence::Ask;
+
+    use super::*;
+
+    #[test]
+    fn a_row_that_was_saved_is_no_late_one() {
+        let (settings, mut batch) = (Settings::default(), ReceivedBatch::default());
+        let fix = |time_ms| Fix::new(time_ms, Point::from_degrees(50.0, 8.0));
+        let rows = [fix(10_000), fix(51_000), Fix { alarms: Alarms::SOS, ..fix(99_000) }];
+        rows.iter().for_each(|it| batch.push(b"t", it, 100_000).unwrap());
+        let mut triage = Triage::new(settings, Vec::new(), RuleFiles::default().finish(), 5);
+        triage.add_alarms(&[batch]);
+        rows[1..].iter().for_each(|it| triage.add(b"t", *it, 100_000));
+        triage.take(&SliceEvents { slice: 5, events: Vec::new() });
+        let ask =
+            Ask { slice: 5, vehicles: ["t".into()].into(), with_alarms: true, ..Ask::default() };
+        let arrived = &triage.local.fixes.answer(&settings, &ask).alarms.0["t"];
+        assert_eq!((&arrived.kept[..], arrived.alarms.len()), (&rows[..1], 1));
     }
 }

@@ -78,6 +78,13 @@ pub struct Census {
     pub standing: BTreeMap<Vehicle, Point>,
 }
 
+/// Enough of a track's end to tell where its vehicle was left: two minutes, and two fixes at least.
+pub fn resting_part<T>(track: &[T], time_ms: impl Fn(&T) -> Millis) -> &[T] {
+    let last_ms = track.last().map_or(0, &time_ms);
+    let first = track.partition_point(|it| last_ms - time_ms(it) > 120_000);
+    &track[first.min(track.len().saturating_sub(2))..]
+}
+
 pub fn stands_at(track: &[Fix], place: Point) -> bool {
     track.iter().all(|it| it.point.distance_m2(place) <= STANDS_M * STANDS_M)
 }
@@ -177,6 +184,8 @@ pub struct Evidence {
     /// If alarms are asked for, the vehicles that have been erased, and when. An erasure that a restore
     /// has repeated is told only in some slices.
     pub erased_ms: BTreeMap<Vehicle, Millis>,
+    /// Whether it is empty only because the answer took too long.
+    pub is_given_up: bool,
     /// If it is known, the last slice whose answer has no fix of these times or later ones.
     pub empty_through: Option<Slice>,
 }
@@ -444,10 +453,15 @@ impl Recording {
         self.1.range(from_ms..).next().map(|it| *it.0)
     }
 
-    pub fn forget_before(&mut self, time_ms: Millis) {
-        self.1 = self.1.split_off(&time_ms);
+    /// Keeps the fixes from a span's start on. Of a vehicle that was last heard in it, or since
+    /// `asleep_ms`, it also keeps the [`resting_part`].
+    pub fn forget_before(&mut self, Range { start, end }: Range<Millis>, asleep_ms: Millis) {
+        self.1 = self.1.split_off(&start);
         self.0.retain(|_, track| {
-            track.drain(..track.partition_point(|it| it.0.time_ms < time_ms));
+            let count = |ms| track.partition_point(|it| it.0.time_ms < ms);
+            let rest = count(end) - resting_part(&track[..count(end)], |it| it.0.time_ms).len();
+            track.drain(..rest.max(count(asleep_ms)).min(count(start)));
+            track.shrink_to(2 * track.len());
             !track.is_empty()
         });
     }

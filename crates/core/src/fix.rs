@@ -71,6 +71,11 @@ impl Fix {
         Self { alarms, ..Self::new(time_ms, Point::default()) }
     }
 
+    /// The stand-in for an alarm's time that lacks its zone, from that time as if it were in UTC.
+    pub fn zoneless_ms(local_ms: Millis) -> Millis {
+        1 + local_ms.rem_euclid(8 * 3_600_000)
+    }
+
     pub fn is_unplaced(&self) -> bool {
         self.point == Point::default() && !self.alarms.is_empty()
     }

@@ -354,9 +354,15 @@ impl Turn {
         &self.ask
     }
 
+    /// Before the first answer, takes an alert that has been [foreseen](Machine::foresee) and told.
+    /// Its slice raises it even if its row is gone by now, as by an erasure.
+    pub fn uphold(&mut self, told: &Assessment) {
+        self.state.uphold_alarm(&mut self.round, told);
+    }
+
     /// Whether the slice's alerts had better go without the answer than wait long for it.
     pub fn is_dispensable(&self) -> bool {
-        matches!(self.stage, Stage::Inquiry(Inquiry::Places(_)))
+        matches!(self.stage, Stage::Inquiry(Inquiry::Places(_) | Inquiry::Sleepers))
     }
 
     pub fn answer(mut self: Box<Self>, evidence: Evidence, earlier: Earlier) -> Step {

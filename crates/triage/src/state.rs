@@ -128,6 +128,8 @@ pub struct State {
     pub alarm_logs: Table<Vehicle, AlarmLog>,
     /// The tenants that have left each open group, and have not come back.
     pub former_tenants: Table<GroupId, BTreeSet<String>>,
+    /// The last slice that release 0.6.0 took.
+    pub former_slice: Option<Slice>,
     /// Those of the last slice. They are not saved.
     pub visits: Vec<Visit>,
 }
@@ -148,12 +150,15 @@ pub struct Changes {
     alarm_logs: Rows<Vehicle, AlarmLog>,
     guards: Rows<Vehicle, Guard>,
     former_tenants: Rows<GroupId, BTreeSet<String>>,
+    /// Release 0.6.0 saved none, so its own is the head's.
+    former_slice: Option<Option<Slice>>,
 }
 
 impl State {
     pub fn save(&mut self, is_whole: bool) -> Changes {
         Changes {
             head: self.head.clone(),
+            former_slice: Some(self.former_slice),
             alerts: self.alerts.save(is_whole),
             former_tenants: self.former_tenants.save(is_whole),
             stands: self.stands.save(is_whole),
@@ -180,7 +185,9 @@ impl State {
             alarm_logs,
             first_guards,
             former_tenants,
+            former_slice,
         } = changes;
+        self.former_slice = former_slice.unwrap_or(Some(head.slice));
         self.head = head;
         self.alerts.load(alerts);
         self.former_tenants.load(former_tenants);

@@ -121,6 +121,9 @@ fn a_live_alarm_whose_time_lacks_its_zone_is_raised_at_its_place() {
     assert_eq!(site.run(&format!("export --url {url} --late")).matches(",sos").count(), 2);
     let (_, data) = messages.recv_timeout(Duration::from_secs(50)).expect("the webhook is told");
     assert_eq!(data["lat"], 48.0, "{data}");
+    let stand_in_ms = convoy_core::Fix::zoneless_ms(now_ms + 9 * 3_600_000);
+    let export = site.run(&format!("export --url {url} --late"));
+    assert!(export.contains(&format!("east,{}.", stand_in_ms / 1_000)), "{export}");
 }
 
 #[test]

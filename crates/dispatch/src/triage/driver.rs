@@ -106,7 +106,7 @@ impl Driver {
             met,
             empty_through,
             stopped_ms: 0,
-            teller: urgent::Teller::default(),
+            teller: urgent::Teller::load(service).await?,
             lost: lost_groups::Keys::load(service).await?,
         };
         if saves.is_empty() {
@@ -252,6 +252,7 @@ impl Driver {
         let (settings, intake) = (charter.at(slice).settings, self.witness.intake(slice));
         let begin = move || machine.take(Input { events: &events.events, settings, rules, intake });
         let mut turn = Box::new(self.dispatch.ranking.run(begin).await);
+        self.teller.told().for_each(|it| turn.uphold(it));
         let mut evidence = self.evidence(turn.ask()).await?;
         self.stopped_ms =
             if self.is_stopped(slice) { self.stopped_ms + settings.slice_ms } else { 0 };
@@ -286,7 +287,7 @@ impl Driver {
             let read = self.evidence(turn.ask());
             evidence = if turn.is_dispensable() {
                 let found = timeout(DISPENSABLE_WAIT, read).await.ok().and_then(Result::ok);
-                found.unwrap_or_else(|| turn.ask().nothing())
+                found.unwrap_or_else(|| Evidence { is_given_up: true, ..turn.ask().nothing() })
             } else {
                 read.await?
             };

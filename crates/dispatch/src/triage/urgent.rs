@@ -42,6 +42,16 @@ pub struct Teller {
 }
 
 impl Teller {
+    /// One that knows what an earlier coordinator has told.
+    pub async fn load(service: &dyn Service) -> Result<Self> {
+        let told = read(service).await?.into_iter().map(|it| (it.incident.vehicle.clone(), it));
+        Ok(Self { told: told.collect(), ..Self::default() })
+    }
+
+    pub fn told(&self) -> impl Iterator<Item = &Assessment> {
+        self.told.values()
+    }
+
     /// Run while the machine waits for its next slice.
     pub async fn run(&mut self, dispatch: &Dispatch, machine: &Machine) -> Infallible {
         let (service, slice) = (&*dispatch.service, machine.slice() + 1);

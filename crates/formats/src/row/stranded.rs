@@ -33,6 +33,10 @@ impl Fields<'_> {
             }
             Err((Cause::Missing(Field::Time), _)) => None,
             Err((Cause::Time(_, TimeFault::ClockChange), _)) => self.earlier_reading(options),
+            Err((Cause::Time(_, TimeFault::NoZone), text)) => {
+                let in_utc = ReadOptions { time_zone: Some(TimeZone::UTC), ..options.clone() };
+                Some(self.fix_time(&in_utc).map_or(stand_in_ms(text.as_bytes()), Fix::zoneless_ms))
+            }
             // Such as 0000-00-00, which every alarm of that tracker has.
             Err((_, text)) if !text.contains(|it| ('1'..='9').contains(&it)) => None,
             Err((_, text)) => Some(stand_in_ms(text.as_bytes())),

@@ -15,10 +15,11 @@ use serde::{Deserialize, Serialize};
 
 use super::alarm_place::Telling;
 use super::rule::Rule;
+use crate::case::Case;
 use crate::machine::Round;
 use crate::places::DAY_MS;
 use crate::state::State;
-use crate::{IncidentId, SilenceEnd, Subject};
+use crate::{Assessment, IncidentId, Reason, SilenceEnd, Subject};
 
 /// Those that tell of an attack. The rest, such as hard braking or an open door, are part of a day's work.
 static GRAVE: LazyLock<Alarms> = LazyLock::new(|| {
@@ -37,6 +38,8 @@ const MEMORY_MS: Millis = 8 * DAY_MS;
 const SPANS_MAX: usize = 256;
 /// Earlier presses are known by their times alone.
 const PRESSES_MAX: usize = 256;
+/// By how many quarters of an hour a zone may be ahead of UTC.
+const ZONE_QUARTERS: std::ops::RangeInclusive<i64> = -48..=56;
 const SUBJECT: Subject = Subject::Guard(Rule::Alarm);
 
 /// A guard's part.
@@ -60,6 +63,8 @@ pub struct AlarmLog {
     arrived_ms: Millis,
     /// The latest presses, each with its time and the [`mark`] of its place.
     presses: BTreeSet<(Millis, Alarms, Option<u32>)>,
+    /// The same of those without a usable time, and when each came. One may come again with its zone.
+    undated: BTreeMap<(Millis, Alarms, Option<u32>), Millis>,
     halt: Option<Halt>,
     /// Its latest late position, while it is guarded.
     pub(super) last_kept: Option<Fix>,
@@ -120,10 +125,24 @@ impl AlarmLog {
                 (received_ms - it.since_ms > Fix::RESENT_WITHIN_MS).then_some(pause_ms)
             });
             let sent = Sent { alarm, fix, received_ms, pause_ms };
-            (fix.has_unset_clock(received_ms) || self.is_first(&sent) || pause_ms.is_some())
-                .then_some(sent)
+            if fix.has_unset_clock(received_ms) {
+                let press = ((fix.time_ms, alarm, mark(&fix)), received_ms);
+                self.undated.extend(sent.is_press().then_some(press));
+                return Some(sent);
+            }
+            let is_new = self.is_first(&sent) && !self.gets_its_zone(settings, &sent);
+            (is_new || pause_ms.is_some()).then_some(sent)
         };
         fix.alarms.each().filter(|it| heeded.contains(*it)).filter_map(sift).collect()
+    }
+
+    /// Whether a press has been told whose time was this one's, but lacked its zone. Each excuses only one.
+    fn gets_its_zone(&mut self, settings: &Settings, Sent { alarm, fix, .. }: &Sent) -> bool {
+        ZONE_QUARTERS.into_iter().any(|quarters| {
+            let key = (Fix::zoneless_ms(fix.time_ms + quarters * 900_000), *alarm, mark(fix));
+            self.undated.get(&key).is_some_and(|it| fix.time_ms <= it + settings.ahead_ms_max)
+                && self.undated.remove(&key).is_some()
+        })
     }
 
     /// Whether no alarm like it has come. It notes a press's place.
@@ -204,6 +223,9 @@ impl State {
             let rows = arrived.alarms.iter();
             let mut fresh =
                 Vec::from_iter(rows.flat_map(|it| log.sift(&round.settings, *it, heeded)));
+            while log.undated.len() > PRESSES_MAX {
+                log.undated.pop_first();
+            }
             while log.presses.len() > PRESSES_MAX {
                 log.presses.pop_first();
             }
@@ -233,6 +255,10 @@ impl State {
                     IncidentId { born: round.slice, vehicle: vehicle.clone(), subject: SUBJECT };
                 let names = news.iter().fold(Alarms::NONE, |all, it| all.union(it.alarm));
                 let time_ms = likely_ms(&sent);
+                // Release 0.6.0 gave each new name its own alert, and may have told of this one.
+                let is_foreseen =
+                    self.former_slice == Some(round.slice - 1) && !log.named.contains(names);
+                let alert = alert.filter(|_| !is_foreseen);
                 log.named = log.named.union(names);
                 let mut telling = Telling {
                     id: alert.map_or(new, |it| it.0.clone()),
@@ -261,6 +287,24 @@ impl State {
             logs.push((vehicle.clone(), log));
         }
         logs
+    }
+
+    /// The slice's own finding replaces this one.
+    pub fn uphold_alarm(&mut self, round: &mut Round, told: &Assessment) {
+        let (id, Some(silence)) = (&told.incident, told.silence) else { return };
+        if told.slice != round.slice || self.alerts.contains_key(id) {
+            return;
+        }
+        let mut case = Case::of_silence(round.slice, id, Fix::new(silence.last_fix_ms, told.place));
+        case.alarms = told.alarms();
+        case.alert.breach = told.reasons.iter().find_map(|(reason, _)| match reason {
+            Reason::Alarms(words, _) | Reason::Breach(words) => Some(words.clone()),
+            _ => None,
+        });
+        round.cases.insert(id.clone(), case);
+        let mut log = self.alarm_logs.get(&id.vehicle).cloned().unwrap_or_default();
+        log.arrived_ms = round.settings.close_of(round.slice);
+        self.alarm_logs.put(id.vehicle.clone(), log);
     }
 
     /// Takes a slice's alarms, and ends the alerts that have been quiet.

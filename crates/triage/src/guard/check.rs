@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use convoy_core::evidence::Evidence;
-use convoy_core::{Fix, Vehicle};
+use convoy_core::{Fix, Millis, Vehicle};
 
 use super::dark::DARK_MS_DEFAULT;
 use super::inquiry::LOOK_BACK_SLICES;
@@ -83,7 +83,7 @@ impl Guard {
     }
 
     /// Takes a slice, whose end this scene is.
-    fn take_slice(&mut self, end: &Scene, found: &mut Findings) {
+    fn take_slice(&mut self, end: &Scene, former_ms: Option<Millis>, found: &mut Findings) {
         let (Scene { round, track, .. }, near) = (*end, fence::zones_near(end));
         let start_ms = round.settings.start_of(round.slice);
         let (judged, mut entry) = (track.partition_point(|it| it.time_ms < start_ms), None);
@@ -95,7 +95,7 @@ impl Guard {
             }
             self.take_fix(&scene, found);
             self.visits.leave(&scene);
-            entry = entry.or(self.visits.enter(&scene, &near));
+            entry = entry.or(self.visits.enter(&scene, &near, former_ms));
         }
         let entry = entry.zip(self.visits.words(round.slice));
         found.note(end, Rule::Entry, entry.map(|(fix, words)| Broken(fix, words)));
@@ -169,7 +169,12 @@ impl State {
             guard.trace.leaps.extend(guard.trace.step.take().map(|it| it[0]));
         }
         let mut found = Findings { open: round.patrol.broken(vehicle), ..Findings::default() };
-        guard.take_slice(&end, &mut found);
+        let former_ms = self.former_slice.map(|it| round.settings.end_of(it));
+        let will_secure = |it: &Arc<Plan>| !it.secure_zones.is_empty() && now_ms < it.span_ms.end;
+        guard.unsought_ms.take_if(|_| !seen.is_empty() || !plans.iter().any(will_secure));
+        let sleeper =
+            guard.unsought_ms.filter(|_| end.plans().any(|it| !it.secure_zones.is_empty()));
+        guard.take_slice(&end, former_ms, &mut found);
 
         for id in entries.iter().filter(|it| !guard.visits.sustain(it.born)) {
             self.end_breach(round, id, SilenceEnd::Kept(Rule::Entry), track.last());
@@ -195,6 +200,7 @@ impl State {
             }
         }
 
+        round.patrol.sleepers.extend(sleeper.map(|it| (it, vehicle.clone())));
         guard.unheard_since.take_if(|_| guard.has_past);
         if track.last().is_none_or(|it| it.time_ms < now_ms - WATCHED_BEFORE_MS) {
             let is_secured = plans.iter().any(|it| !it.secure_zones.is_empty());

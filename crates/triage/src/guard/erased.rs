@@ -35,6 +35,9 @@ impl State {
                 guard = Guard { alarms: guard.alarms, limited: guard.limited, ..Guard::default() };
                 renewed.insert(vehicle);
             }
+            if is_silent && !guard.has_past {
+                guard.secured = Default::default();
+            }
             self.guards.put(vehicle.clone(), guard);
         }
         renewed

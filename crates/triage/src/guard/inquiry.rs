@@ -32,6 +32,8 @@ pub enum Inquiry {
     Company(Breach),
     /// How some trackers came to repeat a position.
     Repeats,
+    /// Where some vehicles were last, hours ago.
+    Sleepers,
     /// Where some alarms were.
     Places(Vec<Telling>),
 }
@@ -76,6 +78,7 @@ impl State {
             }
             Inquiry::Company(breach) => self.take_company(round, breach, tracks),
             Inquiry::Places(all) => round.take_places(all, evidence),
+            Inquiry::Sleepers => self.take_sleepers(round, ask, evidence),
             Inquiry::Repeats => {
                 ask.vehicles.iter().for_each(|it| self.take_repeats(round, it, track_of(it)))
             }
@@ -113,6 +116,8 @@ impl State {
                 guard.has_past |= track.len() > 1;
                 guard.contact.last.clear();
                 guard.contact.remember(track, None);
+            } else {
+                guard.unsought_ms = Some(super::asleep::next_hour_ms(ask.times_ms.start));
             }
         }
     }

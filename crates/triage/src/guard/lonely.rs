@@ -167,12 +167,14 @@ impl State {
             let came_along = kmh? > RESTS_KMH_MAX && 2.0 * way_m >= from.point.distance_m(to.point);
             Some(2.0 * kmh? >= own_kmh? || came_along)
         };
+        let crept_from = self.guards.get(&breach.0).and_then(|it| it.trace.crept_from);
+        let is_there = |at: Point| {
+            crept_from.iter().chain([&breach.2.point]).any(|it| it.distance_m(at) <= AROUND_M)
+        };
         let (mut crawling, mut first) = (0, 0);
         for (_, track) in tracks.iter().filter(|it| *it.0 != breach.0) {
             let course = Course::of(track, Millis::MAX);
-            if let Some(it) =
-                course.filter(|it| it.fix.point.distance_m(breach.2.point) <= AROUND_M)
-            {
+            if let Some(it) = course.filter(|it| is_there(it.fix.point)) {
                 let crawls = it.speed_kmh() < CRAWLING_KMH_MAX;
                 crawling += usize::from(crawls);
                 first += u32::from(

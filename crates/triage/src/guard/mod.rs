@@ -6,6 +6,7 @@
 
 mod alarm_place;
 pub mod alarms;
+pub mod asleep;
 mod behind;
 pub mod calls;
 mod check;
@@ -47,6 +48,8 @@ const WAITS_MAX: usize = 1_000;
 pub struct Guard {
     /// When its guard began, while it has neither a past nor been looked for.
     unheard_since: Option<Slice>,
+    /// If it has not been found, the instant before which its past has yet to be read.
+    unsought_ms: Option<Millis>,
     /// Whether two of its fixes have been seen.
     has_past: bool,
     contact: dark::Contact,
@@ -84,6 +87,8 @@ pub struct Patrol {
     pub inquiries: Vec<(Inquiry, Ask)>,
     /// Those that have been dark since their guard began, each with that slice.
     unheard: Vec<(Slice, Vehicle)>,
+    /// Those with a secure zone that have not been found, each with how far its search has come.
+    sleepers: Vec<(Millis, Vehicle)>,
     /// Those that may be frozen or parked, each with the first of its repeats.
     repeaters: Vec<(Millis, Vehicle)>,
 }
@@ -129,7 +134,12 @@ type Breach = (Vehicle, Rule, Fix, String);
 impl Guard {
     /// Whether time alone can raise it. After a week, every limit has passed.
     pub fn is_waiting(&self, now_ms: Millis) -> bool {
-        self.contact.last.last().is_some_and(|it| now_ms - it.time_ms <= 8 * crate::places::DAY_MS)
+        self.unsought_ms.is_some()
+            || self
+                .contact
+                .last
+                .last()
+                .is_some_and(|it| now_ms - it.time_ms <= 8 * crate::places::DAY_MS)
     }
 }
 
@@ -182,6 +192,7 @@ impl State {
         }
         drop(known);
         round.inquire_into_repeats();
+        round.inquire_into_sleepers();
         changed.into_iter().for_each(|(vehicle, guard)| self.guards.put(vehicle, guard));
     }
 

@@ -38,6 +38,8 @@ pub struct Trace {
     pub stand: Option<Fix>,
     /// How much sooner it may have come near, between two fixes.
     pub unseen_ms: Millis,
+    /// Where it did, if it has crept on since.
+    pub crept_from: Option<Point>,
     pub has_driven: bool,
     /// Until then, where it was first seen, and whether a second fix bears that out.
     pub origin: Option<(Point, bool)>,
@@ -55,8 +57,12 @@ fn is_at(place: Point, fix: &Fix) -> bool {
     place.distance_m(fix.point) <= STANDS_M
 }
 
-fn rests(scene: &Scene) -> bool {
-    Course::of(scene.track, Millis::MAX).is_some_and(|it| it.speed_kmh() < RESTS_KMH_MAX)
+/// Its mean speed since it came to a place has far less noise than its last, but may hide that it sets off.
+fn rests(scene: &Scene, stand: &Fix) -> bool {
+    Course::of(scene.track, Millis::MAX).is_some_and(|it| {
+        let mean_kmh = 3.6 * speed_mps(stand, &it.fix);
+        it.speed_kmh() < RESTS_KMH_MAX + if mean_kmh < RESTS_KMH_MAX { mean_kmh } else { 0.0 }
+    })
 }
 
 fn is_in_reach(from: &Fix, to: &Fix, mps: f64) -> bool {
@@ -134,7 +140,8 @@ impl Trace {
         let call = left.filter(|it| last.time_ms - it.time_ms >= CALL_MS || !self.has_driven);
         self.departure = call.map(|it| Fix::new(away.time_ms, it.point)).or(self.departure);
         self.has_driven |= left.is_some();
-        let old_unseen_ms = self.unseen_ms;
+        let (old_unseen_ms, crept_from) =
+            (self.unseen_ms, self.crept_from.take_if(|_| left.is_some()));
         if self.stand.is_none() {
             if !self.has_driven {
                 self.note_driving(scene);
@@ -144,7 +151,8 @@ impl Trace {
         if let (Some(old), Some(new)) = (left, &mut self.stand)
             && old.point.distance_m(new.point) <= CREEPS_M
         {
-            let came_ms = if rests(scene) {
+            let came_ms = if rests(scene, &old) {
+                self.crept_from = crept_from.or(Some(old.point));
                 old.time_ms - old_unseen_ms
             } else {
                 new.time_ms - self.unseen_ms

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use convoy_core::arrivals::Arrivals;
 use convoy_core::{Alarms, Fix, Point, Settings};
-use convoy_triage::{Entry, Local, Machine, Rule};
+use convoy_triage::{Entry, Input, Local, Machine, Rule, Step};
 
 use crate::{START_MS, Watched};
 
@@ -164,6 +165,29 @@ fn a_replay_skips_no_slice_that_has_only_an_alarm() {
     assert_eq!(course(&Vec::from_iter(found.into_values().flatten())), "A.");
 }
 
+#[test]
+fn an_alert_that_was_told_is_raised_and_ends_though_its_row_is_gone_by_the_close() {
+    let (settings, mut local, mut rows) = (Settings::default(), truck(0, []), Arrivals::default());
+    run(&mut local, 100, true);
+    let rules = Arc::new(Watched(["t".into()].into(), Default::default(), Default::default()));
+    rows.add(&settings, (b"t", placed(100, "sos"), fix_at(100).time_ms), false);
+    let told = local.machine().foresee(settings, rules.clone(), &rows, &Default::default());
+    let machine = Machine::load([local.machine().save(true)], Default::default());
+    let mut turn =
+        Box::new(machine.take(Input { events: &[], settings, rules, intake: Default::default() }));
+    turn.uphold(&told[0]);
+    let entries;
+    (*local.machine(), entries) = loop {
+        let nothing = turn.ask().nothing();
+        match turn.answer(nothing, &mut |_, _, _| Vec::new()) {
+            Step::Asks(next) => turn = next,
+            Step::Done(machine, entries) => break (*machine, entries),
+        }
+    };
+    assert_eq!(Vec::from_iter(entries.into_iter().map(|it| it.assessment)), told);
+    assert_eq!([600, 800].map(|s| course(&run(&mut local, s, true))), ["", "."]);
+}
+
 /// A truck whose SOS of 100 s release 0.6.0 has told, by that release's state at 200 s.
 fn upgraded(alarms: impl IntoIterator<Item = (i64, Fix)>) -> Local {
     let mut local = truck(3_100, alarms);
@@ -178,6 +202,12 @@ fn what_release_0_6_0_has_told_stays_told() {
     let sos = |at_s, s| (at_s, placed(s, "sos"));
     let mut local = upgraded([sos(300, 100), sos(400, 400)]);
     assert_eq!([390, 3_000].map(|s| course(&run(&mut local, s, true))), ["", "+."]);
+}
+
+#[test]
+fn an_alarm_that_release_0_6_0_may_have_told_before_its_close_keeps_that_id() {
+    let told = |s| course(&run(&mut upgraded([(s, placed(s, "tow"))]), 3_000, true));
+    assert_eq!([199, 300].map(told), ["A..", "+."]);
 }
 
 #[test]
@@ -242,11 +272,17 @@ fn open_N194_a_press_whose_alert_of_release_0_6_0_has_ended_starts_no_other() {
 
 /// The first has a stand-in for its time.
 #[test]
-#[should_panic(expected = "N185")]
-#[expect(non_snake_case, reason = "it names a bug")]
-fn open_N185_a_press_that_is_sent_again_with_its_zone_raises_nothing() {
-    let sos = placed(100, "sos");
-    assert_eq!(heard([(100, Fix { time_ms: 1_234, ..sos }), (130, sos)]), "A.", "N185");
+fn a_press_that_is_sent_again_with_its_zone_raises_nothing_but_any_other_does() {
+    for (row, zone_ms) in [placed, unplaced]
+        .into_iter()
+        .flat_map(|it| [0, -28_800_000, 20_700_000].map(|ms| (it, ms)))
+    {
+        let sos = row(100, "sos");
+        let first = (100, Fix { time_ms: Fix::zoneless_ms(sos.time_ms + zone_ms), ..sos });
+        let moved = |s: i64| (1_000, Fix { time_ms: sos.time_ms + 1_000 * s, ..sos });
+        assert_eq!(heard([first, (130, sos), (900, sos)]), "A.");
+        assert_eq!([-1, 900].map(|s| heard([first, moved(s)])), ["A.A."; 2]);
+    }
 }
 
 #[test]

@@ -8,7 +8,8 @@ mod stage;
 mod towns;
 
 use convoy_core::Fix;
-use convoy_triage::{Corridor, Plan};
+use convoy_core::evidence::Evidence;
+use convoy_triage::{Corridor, Input, Local, Machine, Plan};
 use stage::{Orders, Story, Way, in_words, off, place, way};
 
 const YARD: [i32; 4] = [-200, -200, 200, 200];
@@ -226,12 +227,21 @@ fn a_tracker_that_freezes_at_speed_is_told_from_one_that_repeats_where_it_has_pa
 }
 
 #[test]
-#[should_panic(expected = "N65")]
-#[allow(non_snake_case)]
-fn open_N65_a_truck_that_has_slept_for_over_an_hour_before_its_plan_may_not_leave() {
-    let stolen = off(100, 4_640, way(&[(4_600, 0, 0), (5_600, 10_000, 0)]));
-    let story = Story::new(4_800, stolen, Orders::default()).then(4_000, securing("yard"));
-    assert_eq!(in_words(&story.play(0, false)), "exit", "N65");
+fn a_truck_that_has_slept_for_hours_before_its_plan_may_not_leave() {
+    for (last_s, plan_s) in [(100, 4_000), (3_603, 8_000), (3_625, 20_000)] {
+        for (seed, (from_m, to_m, owed)) in (0..8).flat_map(|seed| {
+            [(0, 10_000, "exit"), (0, 0, ""), (900, 10_000, "")].map(|it| (seed, it))
+        }) {
+            let way = way(&[(plan_s + 600, from_m, 0), (plan_s + 1_600, to_m, 0)]);
+            let story = Story::new(
+                i64::from(plan_s) + 800,
+                off(last_s, plan_s + 640, way),
+                Orders::default(),
+            );
+            let found = story.then(plan_s.into(), securing("yard")).play(seed, seed % 2 == 1);
+            assert_eq!(in_words(&found), owed, "{last_s} s, seed {seed}");
+        }
+    }
 }
 
 #[test]
@@ -286,6 +296,65 @@ fn breaking_every_rule() -> Story {
     });
     let marks = [(100, 0, 0), (400, 4_000, 0), (1_000, 4_000, 0), (1_300, 0, 0)];
     Story::new(1_500, off(600, 950, way(&marks)), orders)
+}
+
+#[test]
+fn a_zone_that_was_left_just_before_the_upgrade_is_not_entered_again() {
+    let story = Story::new(300, motorway(), forbidding([600, -900, 1_200, 900]));
+    for seed in stage::seeds() {
+        let (mut local, ended) =
+            (story.record(seed, false), stage::breaches(&story.play(seed, false))[1].0);
+        // Release 0.6.0 saved nothing of that zone, and none of the last field.
+        let mut saved =
+            postcard::to_stdvec(&Local::new(&Default::default(), ended).machine().save(true))
+                .unwrap();
+        saved.splice(saved.len() - 2.., [0; 8]);
+        *local.machine() =
+            Machine::load([postcard::from_bytes(&saved).unwrap()], Default::default());
+        let entries = Vec::from_iter((ended + 1..30).flat_map(|it| story.take(&mut local, it)));
+        assert_eq!(in_words(&entries), "", "seed {seed}");
+    }
+}
+
+/// Without those fixes it is the same to the cluster as one that has gone dark in its yard.
+#[test]
+#[should_panic(expected = "N124")]
+#[allow(non_snake_case)]
+fn open_N124_a_truck_that_is_dark_in_a_lonely_place_is_raised_though_its_fixes_are_lost() {
+    let story =
+        Story::new(1_200, off(400, NEVER, halting()), Orders::default()).then(700, watched());
+    let [whole, lost] = [false, true].map(|is_lost| {
+        let (settings, fixes) = (Default::default(), story.record(0, false).fixes);
+        let mut machine = Machine::new(&settings, -1, Default::default(), Default::default());
+        let (mut all, mut entries);
+        all = Vec::new();
+        for slice in 0..120 {
+            let rules = std::sync::Arc::new((story.orders)(10 * slice));
+            let input = Input { events: &[], settings, rules, intake: Default::default() };
+            (machine, entries) = machine.run(input, |ask| match is_lost {
+                true => Evidence { lost_ms: [("v0".into(), 400_000)].into(), ..ask.nothing() },
+                false => fixes.answer(&settings, ask),
+            });
+            all.append(&mut entries);
+        }
+        in_words(&all)
+    });
+    assert_eq!(whole, "dark");
+    assert_eq!(lost, "dark", "N124");
+}
+
+/// A colleague with the same customer sends the same fixes.
+#[test]
+#[should_panic(expected = "W8")]
+#[allow(non_snake_case)]
+fn open_W8_a_tail_of_eight_turns_is_raised_though_it_set_off_from_the_trucks_yard() {
+    let [stranger, neighbour] = [440, 0].map(|heard_s| {
+        let [truck, van] = [400, 415].map(|lag_s| stairs(8, lag_s, (1_400 + lag_s, 16_000, 3_200)));
+        let orders = Orders { zones: vec![("yard", YARD)], ..watched() };
+        in_words(&Story::new(1_200, truck, orders).with([off(0, heard_s, van)]).play(0, false))
+    });
+    assert_eq!(stranger, "tail");
+    assert_eq!(neighbour, "tail", "W8");
 }
 
 /// The file is what that release's machine saved after 80 slices of this story, with seed 0.

@@ -183,14 +183,32 @@ fn a_jam_that_crawls_to_a_halt_with_a_truck_is_company() {
     (0..10).for_each(|seed| assert_eq!(in_words(&story.play(seed, false)), "", "seed {seed}"));
 }
 
+fn stops_hidden_by_creeping_vans(crawl_s: i32) -> usize {
+    let truck = Story::new(1_300 + i64::from(crawl_s), crawling(crawl_s, 0), watched());
+    let story = truck.with([20, 40, 60].map(|it| crawling(crawl_s, it)));
+    seeds().filter(|it| story.play(*it, false).is_empty()).count()
+}
+
+#[test]
+fn vans_that_creep_in_with_a_truck_at_walking_pace_are_no_company() {
+    assert_eq!([600, 1_000].map(stops_hidden_by_creeping_vans), [0; 2]);
+}
+
 #[test]
 #[should_panic(expected = "N146")]
 #[allow(non_snake_case)]
-fn open_N146_vans_that_creep_in_with_a_truck_at_walking_pace_are_no_company() {
-    let truck = || Story::new(2_900, crawling(1_000, 0), watched());
-    let joined = truck().with([20, 40, 60].map(|it| crawling(1_000, it)));
-    let stops = |story: Story| (0..10).filter(|it| !story.play(*it, false).is_empty()).count();
-    assert_eq!(stops(joined), stops(truck()), "N146");
+fn open_N146_vans_that_creep_in_with_a_truck_at_1_kmh_are_no_company() {
+    assert_eq!(stops_hidden_by_creeping_vans(1_500), 0, "N146");
+}
+
+#[test]
+fn a_queue_that_a_truck_drives_up_to_is_company_however_far_it_creeps() {
+    for crawl_s in [600, 1_500] {
+        let ahead = |m| way(&[(0, 3_000 + m - 80_000 / crawl_s, 0), (200 + crawl_s, 3_400 + m, 0)]);
+        let truck = Story::new(1_300 + i64::from(crawl_s), crawling(crawl_s, 0), watched());
+        let story = truck.with([20, 40, 60].map(ahead));
+        seeds().for_each(|it| assert_eq!(in_words(&story.play(it, false)), "", "seed {it}"));
+    }
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# N311: the upgrade raised a second `entry`
+
+State: fixed
+
+**Found by** an independent tester (a model), with a script on the real program.
+
+**How it showed.** Of 120 trucks that drove through a zone during the upgrade, 25 were raised again as they drove away.
+
+**Cause.** 0.6.0 saved nothing of a zone that had been left, and the new rule found the crossing in fixes that it had judged.
+
+**Fix.** No crossing counts that lies in a slice which 0.6.0 took.
+
+**Test.** `a_zone_that_was_left_just_before_the_upgrade_*`, in `triage/tests/guard`. It was seen to fail.
+
+**Cost.** That of [N261](N261-upgrade-renames-a-told-alarm.md).
