@@ -8,10 +8,10 @@ State: fixed
 
 **Cause.** 0.6.0 stored no author, so a plan that a tenant could have made counted as the tenant's.
 
-**Fix.** Before a tenant first lists or changes such plans, the log's `plan.saved` entries name their savers. Today's tokens, and those that the log tells of, say whose
+**Fix.** After the upgrade, and before a tenant can list or change such plans, the log's `plan.saved` entries name their savers. Today's tokens, and those that the log tells of, say whose
 each name is. The author is then stored. A name that may be either's gives [the third author](N220-edited-plan-vanishes-for-its-tenant.md).
 
 **Test.** `the_log_tells_whose_a_plan_without_an_author_is`, and `tests/known-bugs/upgrade/fixed/N140-*.py`, which failed before.
 
-**Cost.** That first request gets 503 while the log cannot be read. A plan that a tenant saved with a provider's JWT becomes one that only the service can change.
+**Cost.** Until the log has been read, a tenant's requests for such plans get 503. A plan that a tenant saved with a provider's JWT becomes one that only the service can change.
 If a plan's entries have expired or are lost, nothing tells its author, and it stays the tenant's.

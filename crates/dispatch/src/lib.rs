@@ -236,6 +236,7 @@ impl Dispatch {
                 () = until(false) => {}
                 () = webhooks::run_endpoints(self) => {}
                 () = triage::run(self) => {}
+                () = rules::old_plans::settle_all(self) => {}
                 () = console::writes::sweep_for_ever(&*self.service) => {}
                 () = tags::former::sweep_for_ever(&*self.service) => {}
                 () = actions::pins::sweep_for_ever(&*self.service) => {}

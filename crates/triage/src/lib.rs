@@ -58,6 +58,11 @@ pub trait Rules: Send + Sync {
 
     fn is_watched(&self, vehicle: &str) -> bool;
 
+    /// As opposed to its tenant.
+    fn is_watched_by_service(&self, vehicle: &str) -> bool {
+        self.is_watched(vehicle)
+    }
+
     fn plans(&self) -> std::sync::Arc<Plans> {
         Default::default()
     }

@@ -61,6 +61,10 @@ impl Tenant {
         split(stored).map(|it| it.0)
     }
 
+    pub fn of(stored: &str) -> Option<Self> {
+        Self::name_in(stored).map(|it| Self(it.into()))
+    }
+
     /// Its own of some stored vehicles, as it knows them.
     pub fn among<'a>(&self, stored: impl IntoIterator<Item = &'a Vehicle>) -> Vec<Vehicle> {
         stored.into_iter().filter_map(|it| self.own(it)).map(Into::into).collect()

@@ -627,7 +627,6 @@ async fn the_log_tells_whose_a_plan_without_an_author_is() {
         // Release 0.6.0 lacked the last three fields.
         plan.value.truncate(plan.value.len() - 3);
     }
-    let upgraded = other_node(&node.fake).await;
     let delete = |node: &Node, name| {
         status(node.request(Method::DELETE, &format!("/v1/plans/{name}")).bearer_auth(&bee))
     };
@@ -635,6 +634,7 @@ async fn the_log_tells_whose_a_plan_without_an_author_is() {
         node.fake.script.lock().unreadable = is_lost.then_some(convoy_service::Ledger::Actions);
     };
     lose_log(true);
+    let upgraded = other_node(&node.fake).await;
     assert_eq!(delete(&upgraded, "secret").await, 503);
     lose_log(false);
     assert_eq!(delete(&upgraded, "secret").await, 404);

@@ -221,6 +221,11 @@ impl convoy_triage::Rules for Rules {
         self.tags.of(vehicle).watched
     }
 
+    fn is_watched_by_service(&self, vehicle: &str) -> bool {
+        let tagged = self.tags.of(vehicle);
+        tagged.watched && !tagged.has_tenants_watch()
+    }
+
     fn plans(&self) -> Arc<convoy_triage::Plans> {
         self.plans.by_vehicle(&self.tags)
     }

@@ -1,23 +1,25 @@
-//! Release 0.6.0 stored no author with a plan, but its log names whoever saved it. So before a tenant
-//! first sees or changes such plans, their authors are looked up there and stored.
+//! Release 0.6.0 stored no author with a plan, but its log names whoever saved it. The coordinator looks
+//! the authors up there and stores them. A tenant's request that comes sooner does so for its own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use convoy_api::{Change, Holders, Tenant};
 use convoy_service::{Ledger, LedgerQuery, Result, Service, ServiceError};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Rules;
 use super::plans::{self, Assignment};
 use super::tenant_plans::Author;
+use crate::triage::pins::with_pins;
 use crate::{Dispatch, ledger, store};
 
 /// For one request. The next goes on where it has stopped.
 const READ_TIME_MAX: Duration = Duration::from_secs(3);
 const PAGE_ENTRIES: usize = 2_000;
-/// So many of the largest plans fit one change.
-const PLANS_AT_ONCE: usize = 16;
+/// Several of the largest plans. With their pins, they fit one change.
+const CHANGE_BYTES: usize = 1 << 20;
+const RETRY_GAP: Duration = Duration::from_secs(5);
 
 /// What this node has read of the log.
 #[derive(Default)]
@@ -72,14 +74,32 @@ impl Saves {
     }
 }
 
+/// Run by the coordinator. It never returns.
+pub async fn settle_all(dispatch: &Dispatch) {
+    while settle_of(dispatch, |_| true).await.is_err() {
+        sleep(RETRY_GAP).await;
+    }
+    std::future::pending().await
+}
+
 /// Gives each plan under a tenant's prefix its author.
 pub async fn settle(dispatch: &Dispatch, tenant: Option<Tenant>) -> Result<()> {
-    let (service, Some(tenant)) = (&*dispatch.service, &tenant) else { return Ok(()) };
+    let Some(tenant) = tenant else { return Ok(()) };
+    settle_of(dispatch, |it| *it == tenant).await
+}
+
+async fn settle_of(dispatch: &Dispatch, is_wanted: impl Fn(&Tenant) -> bool) -> Result<()> {
+    let service = &*dispatch.service;
     let settle_some = || async {
         let rules = dispatch.rules.current(service).await?;
-        let own = rules.plans.by_name.iter().filter(|it| tenant.own(it.0).is_some());
-        let open =
-            Vec::from_iter(own.filter(|it| it.1.author == Author::Unknown).take(PLANS_AT_ONCE));
+        let open = rules.plans.by_name.iter().filter(|it| it.1.author == Author::Unknown);
+        let open = open
+            .filter_map(|(name, plan)| Some((Tenant::of(name).filter(&is_wanted)?, name, plan)));
+        let mut bytes = 0;
+        let open = Vec::from_iter(open.take_while(|it| {
+            bytes += store::to_bytes(it.2).len();
+            bytes <= CHANGE_BYTES
+        }));
         if open.is_empty() {
             return Result::Ok(Ok(false));
         }
@@ -91,10 +111,11 @@ pub async fn settle(dispatch: &Dispatch, tenant: Option<Tenant>) -> Result<()> {
             |_| ServiceError::Unavailable("the log is being read for the plans' authors".into());
         let saves = timeout(READ_TIME_MAX, read).await.map_err(slow)??;
         let mut changes = vec![rules.guard()];
-        for (name, plan) in open {
-            let author = saves.author(tenant, name, plan);
+        for (tenant, name, plan) in open {
+            let author = saves.author(&tenant, name, plan);
             changes.push(store::put(plans::key(name), &Assignment { author, ..plan.clone() }));
         }
+        let changes = with_pins(service, changes).await?;
         Ok(service.change_records(changes).await.map(|()| true))
     };
     while store::retry(settle_some).await? {}

@@ -133,6 +133,7 @@ impl TryFrom<PlanForm> for Assignment {
             forbidden_zones,
             alarms,
             is_team: tag.is_none(),
+            is_tenants: false,
         };
         Ok(Self {
             vehicles,

@@ -102,11 +102,12 @@ impl Assignments {
         if kept.0.as_ptr() != Arc::as_ptr(tags) {
             let (mut plans, mut of_tags) = (Plans::new(), Vec::new());
             let replaced = self.stored().flat_map(|it| &it.1.replaced);
-            let current = self.by_name.values().map(|it| (&it.vehicles, &it.tag, &it.plan));
-            for (vehicles, tag, plan) in
-                current.chain(replaced.map(|it| (&it.vehicles, &it.tag, &it.plan)))
+            let current =
+                self.by_name.values().map(|it| (&it.vehicles, &it.tag, &it.plan, it.author));
+            for (vehicles, tag, plan, author) in
+                current.chain(replaced.map(|it| (&it.vehicles, &it.tag, &it.plan, it.author)))
             {
-                let plan = Arc::new(plan.clone());
+                let plan = Arc::new(Plan { is_tenants: author == Author::Tenant, ..plan.clone() });
                 vehicles
                     .iter()
                     .for_each(|it| plans.entry(it.clone()).or_default().push(plan.clone()));
@@ -276,9 +277,8 @@ pub async fn put(
     new.check_sense().map_err(ApiError::bad_request)?;
     caller.tenant.iter().try_for_each(|it| new.claim(it))?;
     let name = stored_name(caller.tenant.as_ref(), name)?;
-    let owner = Tenant::name_in(&name).and_then(|it| it.to_owned().try_into().ok());
     // The service's save does not depend on the log. Without that, the plan only leaves its tenant's list.
-    old_plans::settle(&dispatch, owner)
+    old_plans::settle(&dispatch, Tenant::of(&name))
         .await
         .or_else(|it| caller.tenant.as_ref().map_or(Ok(()), |_| Err(it)))?;
     if let Some(tag) = new.tag.clone() {

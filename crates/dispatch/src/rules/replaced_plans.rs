@@ -8,6 +8,7 @@ use convoy_triage::Plan;
 use serde::{Deserialize, Serialize};
 
 use super::plans::Assignment;
+use super::tenant_plans::Author;
 use crate::tags::Tag;
 
 /// Past this many, the oldest that is kept stands for those before it.
@@ -20,6 +21,7 @@ pub struct Replaced {
     pub vehicles: Vec<Vehicle>,
     pub tag: Option<Tag>,
     pub plan: Plan,
+    pub author: Author,
 }
 
 impl Assignment {
@@ -36,9 +38,14 @@ impl Assignment {
 
     /// What is left of it when it ends early, if all fixes before `judged_ms` have their rules.
     pub fn rest(&self, judged_ms: Millis, end_ms: Millis) -> Vec<Replaced> {
-        let Self { vehicles, tag, plan, mut replaced, .. } = self.clone();
+        let Self { vehicles, tag, plan, author, mut replaced, .. } = self.clone();
         // Alarms count when they arrive, whatever their time.
-        replaced.push(Replaced { vehicles, tag, plan: Plan { alarms: Alarms::NONE, ..plan } });
+        replaced.push(Replaced {
+            vehicles,
+            tag,
+            plan: Plan { alarms: Alarms::NONE, ..plan },
+            author,
+        });
         replaced.retain_mut(|Replaced { plan: Plan { span_ms, .. }, .. }| {
             span_ms.end = span_ms.end.min(end_ms);
             span_ms.end > span_ms.start.max(judged_ms - IN_DOUBT_MS)

@@ -114,9 +114,70 @@ pub fn check_save(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use convoy_core::{Fix, Point, Settings};
+    use convoy_triage::Local;
+    use serde_json::{Value, json};
+
     use super::super::plan_form::PlanForm;
     use super::super::plans::Assignments;
     use super::*;
+
+    /// The rules that are broken as `a::truck` zigzags north-east, with `a::van` behind it.
+    fn breaches(plans: &[(Author, &Value)], watched_by_service: bool) -> Vec<&'static str> {
+        let plans = plans.iter().enumerate().map(|(name, &(author, plan))| {
+            let plan = PlanForm::deserialize(plan).unwrap().try_into().unwrap();
+            (name.to_string(), Assignment { author, ..plan })
+        });
+        let tags = crate::tags::Tags::from_csv(&format!(
+            "vehicle,watched\na::truck,{watched_by_service}\n"
+        ));
+        let rules = Arc::new(Rules {
+            plans: Assignments::new(plans.collect()),
+            tags: tags.into(),
+            ..Rules::default()
+        });
+        let mut local = Local::new(&Settings::default(), -1);
+        for (vehicle, lead_s) in [("a::truck", 10), ("a::van", 0)] {
+            let fix = |s: i64| {
+                let (steps, rest) = ((s + lead_s) / 120, (s + lead_s) % 120);
+                let way =
+                    [rest.min(60), (rest - 60).max(0)].map(|it| (12 * (60 * steps + it)) as f64);
+                (Fix::new(1_000 * s, Point::from_degrees(1.0, 1.0).moved_m(way)), 1_000 * s)
+            };
+            local.fixes.add(vehicle.as_bytes(), (0..1_300).step_by(5).map(fix));
+        }
+        let entries = (0..120).flat_map(|_| local.take(Settings::default(), rules.clone(), &[]));
+        let raised = entries.filter(|it| it.raised.is_some());
+        raised.filter_map(|it| Some(it.assessment.incident.subject.rule()?.name())).collect()
+    }
+
+    #[test]
+    fn only_a_corridor_of_the_same_author_excuses_leaving_another() {
+        let route = json!({"type": "LineString", "coordinates": [[1, 1], [2, 1]]});
+        let [narrow, wide] =
+            [400, 100_000].map(|it| json!({"vehicles": ["a::van"], "route": route, "width_m": it}));
+        for (of_narrow, of_wide, owed) in [
+            (Author::Service, Author::Tenant, &["corridor"][..]),
+            (Author::Tenant, Author::Service, &["corridor"]),
+            (Author::Service, Author::Both, &[]),
+            (Author::Tenant, Author::Tenant, &[]),
+        ] {
+            assert_eq!(breaches(&[(of_narrow, &narrow), (of_wide, &wide)], false), owed);
+        }
+    }
+
+    #[test]
+    fn a_tenant_names_no_escort_for_a_truck_that_the_service_guards() {
+        let [alone, team] =
+            [&["a::truck"][..], &["a::truck", "a::van"]].map(|it| json!({"vehicles": it}));
+        let of_tenant = (Author::Tenant, &team);
+        assert_eq!(breaches(&[of_tenant], true), ["tail"]);
+        assert_eq!(breaches(&[of_tenant, (Author::Service, &alone)], false), ["tail"]);
+        assert_eq!(breaches(&[of_tenant], false), [""; 0]);
+        assert_eq!(breaches(&[(Author::Service, &team)], true), [""; 0]);
+    }
 
     #[test]
     fn greedy_tenants_leave_plans_to_the_next_and_to_the_service() {

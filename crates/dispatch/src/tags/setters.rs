@@ -50,7 +50,7 @@ impl<'a> Tagged<'a> {
         (self.watched && Tenant::name_in(vehicle).is_some()).then_some(watcher)
     }
 
-    pub(super) fn has_tenants_watch(&self) -> bool {
+    pub fn has_tenants_watch(&self) -> bool {
         self.watched && !self.setters.has(WATCH_BY_SERVICE)
     }
 

@@ -70,20 +70,20 @@ impl State {
     }
 
     /// Takes the vehicles behind each one that has turned. Those on one plan by name are its escorts.
+    /// A tenant names none for a vehicle that the service guards.
     pub fn follow_tails(&mut self, round: &mut Round, behind: Vec<Vec<(u16, Vehicle)>>) {
         let (plans, now_ms) = (round.rules.plans(), round.end_ms());
-        let teams = |it: &Vehicle| {
-            plans
-                .get(it)
-                .into_iter()
-                .flatten()
-                .filter(|it| it.is_team && it.span_ms.contains(&now_ms))
+        let in_force = |it: &Vehicle| {
+            plans.get(it).into_iter().flatten().filter(|it| it.span_ms.contains(&now_ms))
         };
         for ((vehicle, glance), behind) in
             std::mem::take(&mut round.patrol.glances).into_iter().zip(behind)
         {
-            let is_escort =
-                |it: &Vehicle| teams(it).any(|a| teams(&vehicle).any(|b| Arc::ptr_eq(a, b)));
+            let is_services = round.rules.is_watched_by_service(&vehicle)
+                || in_force(&vehicle).any(|it| !it.is_tenants);
+            let teams =
+                || in_force(&vehicle).filter(|it| it.is_team && !(it.is_tenants && is_services));
+            let is_escort = |it: &Vehicle| in_force(it).any(|a| teams().any(|b| Arc::ptr_eq(a, b)));
             let others =
                 behind.into_iter().map(|it| it.1).filter(|it| *it != vehicle && !is_escort(it));
             let mut guard = self.guards[&vehicle].clone();

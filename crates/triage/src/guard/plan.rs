@@ -25,6 +25,9 @@ pub struct Plan {
     pub alarms: Alarms,
     /// Whether it names its vehicles, which may then follow each other.
     pub is_team: bool,
+    /// Whether a tenant has saved it. It then permits nothing that the service guards against.
+    #[serde(skip)]
+    pub is_tenants: bool,
 }
 
 /// The places within half a width of a line.
