@@ -1,7 +1,7 @@
 //! What a cluster writes down outside its data, so that a restore can learn what came after its backup.
 //!
 //! A cluster and each of its restores is a [`Timeline`]. Each log of each timeline has a journal: a
-//! set of [`JournalEntry`]s that only grows. An entry is an empty file with a telling name, so one
+//! set of [`JournalEntry`]s. An entry is an empty file with a telling name, so one
 //! listing reads a journal, and copies are merged by putting them in one folder.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -61,6 +61,15 @@ impl Erasure {
     }
 }
 
+/// A token that has been revoked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The first half of its SHA-256.
+    pub digest: u128,
+    /// In real time. The entry is of no use afterwards.
+    pub expires_ms: Millis,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum JournalEntry {
     Erased(Record),
@@ -72,6 +81,8 @@ pub enum JournalEntry {
     Fenced,
     /// The one entry that is not empty. It holds the latest [`Statement`].
     Statement,
+    /// Only the control log has these.
+    Revoked(Revocation),
 }
 
 impl JournalEntry {
@@ -82,8 +93,14 @@ impl JournalEntry {
             Self::Owner => "owner".into(),
             Self::Fenced => "fenced".into(),
             Self::Statement => "statement".into(),
+            Self::Revoked(it) => format!("revoked.{}.{:032x}", it.expires_ms, it.digest),
         };
         format!("{timeline:016x}.{rest}")
+    }
+
+    /// Whether it is the revocation of a token that had expired by then.
+    pub fn is_spent_at(self, real_ms: Millis) -> bool {
+        matches!(self, Self::Revoked(it) if it.expires_ms < real_ms)
     }
 
     /// `None` for a stranger's file.
@@ -95,6 +112,10 @@ impl JournalEntry {
                 digest: u128::from_str_radix(digest, 16).ok()?,
             }),
             ["since", bound_ms] => Self::Since(bound_ms.parse().ok()?),
+            ["revoked", expires_ms, digest] => Self::Revoked(Revocation {
+                expires_ms: expires_ms.parse().ok()?,
+                digest: u128::from_str_radix(digest, 16).ok()?,
+            }),
             ["owner"] => Self::Owner,
             ["fenced"] => Self::Fenced,
             ["statement"] => Self::Statement,

@@ -11,6 +11,13 @@ pub struct Record {
     pub value: Bytes,
 }
 
+impl Record {
+    /// An issued token's SHA-256 follows, in hex. The value is JSON, and may have `expires`.
+    pub const TOKEN_PREFIX: &str = "token/";
+    /// Its version changes with every revocation, and every change of the identity provider.
+    pub const TOKENS_HEAD: &str = "tokens";
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecordChange {
     pub key: String,

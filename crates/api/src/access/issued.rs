@@ -23,9 +23,8 @@ use crate::{Api, ApiError, ApiState, Change, ErrorBody, JsonBody};
 
 /// The start of each such token.
 pub(super) const MARK: &str = "convoy_i_";
-const PREFIX: &str = "token/";
-/// Its version changes with every revocation, and every change of the provider.
-const HEAD_KEY: &str = "tokens";
+const PREFIX: &str = Record::TOKEN_PREFIX;
+const HEAD_KEY: &str = Record::TOKENS_HEAD;
 /// Each new token clears away the expired ones among so many others.
 const SWEPT: usize = 16;
 const NAME_BYTES_MAX: usize = 200;

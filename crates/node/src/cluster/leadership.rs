@@ -134,6 +134,9 @@ pub async fn move_voters(node: Arc<ClusterNode>, group: GroupId, replica: Arc<Re
         if !state.leading || (in_place && node.has_confirmed(group, state.term, placement.epoch)) {
             continue;
         }
+        if node.histories.of(group).is_ok_and(|it| it.awaits_recall(&node.histories)) {
+            continue;
+        }
         if !in_place && !is_agreed(&node, group, placement.epoch, &state.voters, &wanted).await {
             continue;
         }

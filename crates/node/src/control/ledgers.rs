@@ -270,6 +270,7 @@ impl Call for AppendEntries {
             return Ok(());
         }
         control.machine.state.lock().ledgers.admit(&self)?;
+        super::revocations::write_down(node, &control, &self.0.changes).await;
         control.propose(&Command::Change(self.0, Some(self.1)), &[]).await
     }
 }

@@ -13,6 +13,7 @@ pub mod reconfigure;
 pub mod records;
 pub mod rejoin;
 pub mod retention;
+mod revocations;
 pub mod school;
 pub mod stamps;
 mod tenant_destinations;
@@ -69,6 +70,7 @@ crate::rpc::calls! {
     133 => inputs::AddInputs,
     134 => inputs::ReadInputs,
     135 => inputs::NewestDigest,
+    139 => revocations::RevokeAgain,
 }
 
 /// A node's copies of the control log and of event partitions.

@@ -13,6 +13,7 @@ use super::Command;
 use super::ControlNode;
 use crate::base::Token;
 use crate::rpc::{Call, Result};
+use crate::topology::CONTROL;
 
 /// People's changes stop here.
 pub const STORE_BYTES_MAX: usize = 128 << 20;
@@ -137,6 +138,9 @@ impl Call for ReadRecords {
 
     async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<Vec<Record>> {
         let control = node.leading()?;
+        if self.prefix.starts_with(Record::TOKEN_PREFIX) && node.known_charter().is_ok() {
+            node.histories.of(CONTROL)?.require_replayed(&node.histories)?;
+        }
         control.replica.read_barrier().await?;
         let state = control.machine.state.lock();
         let found = state.records.under(&self.prefix, self.after);
@@ -147,7 +151,7 @@ impl Call for ReadRecords {
 #[derive(Serialize, Deserialize)]
 pub struct ChangeRecords {
     token: Token,
-    changes: Vec<RecordChange>,
+    pub(super) changes: Vec<RecordChange>,
 }
 
 impl ChangeRecords {

@@ -1,14 +1,16 @@
 //! Where a log's journal is kept: beside each node's `data/`, and in the object store.
 //!
 //! The catalog records every erasure, and the journal is a copy of that record which a restore does
-//! not take back. [`super::lineage`] reads it. `journal/erasure-outlasts-a-restore.md` gives the reasons.
+//! not take back. The control log's has the revoked tokens.
+//! [`super::lineage`] reads it. `journal/erasure-outlasts-a-restore.md` gives the reasons.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_history::{Catalog, Journal, JournalEntry, Statement, Timeline};
+use convoy_core::Millis;
+use convoy_history::{Catalog, Journal, JournalEntry, Revocation, Statement, Timeline};
 use convoy_replica::GroupId;
 use futures::TryStreamExt;
 use futures::future::join_all;
@@ -24,7 +26,7 @@ use super::read::{HEAD_START, holders};
 use super::remote::INTERVAL;
 use super::{History, Job};
 use crate::codec::{decode_stored, encode};
-use crate::rpc::{Call, Result, unavailable};
+use crate::rpc::{Call, Result, Tagged, unavailable};
 use crate::topology::CONTROL;
 
 const ROOT: &str = "journal";
@@ -111,12 +113,56 @@ impl Call for NoteEntry {
     }
 }
 
-/// Tells every node, since an old backup may give the shard to any. Most of its holders must answer.
+/// Has a node write revocations in its journal, and delete those of tokens that have expired.
+#[derive(Serialize, Deserialize)]
+pub struct NoteRevocations {
+    revoked: Vec<Revocation>,
+    passed_ms: Millis,
+}
+
+impl Call for NoteRevocations {
+    type Reply = ();
+
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<()> {
+        let Self { revoked, passed_ms } = self;
+        write_on_disk(node, CONTROL, revoked.into_iter().map(JournalEntry::Revoked).collect())
+            .await?;
+        if let Ok(history) = node.of(CONTROL) {
+            let revocations = &mut history.state.lock().revocations;
+            *revocations = (revocations.0 + 1, passed_ms);
+        }
+        let folder = folder(node, CONTROL)?;
+        let prune = node.env.disk.run(move |disk| {
+            let is_spent = |name: &&String| {
+                JournalEntry::parse(name).is_some_and(|it| it.1.is_spent_at(passed_ms))
+            };
+            let names = disk.list(&folder)?;
+            names.iter().filter(is_spent).try_for_each(|it| disk.remove(&format!("{folder}/{it}")))
+        });
+        // What is left goes with the next revocation.
+        prune.await.ok();
+        Ok(())
+    }
+}
+
 pub async fn spread(node: &HistoryNode, group: GroupId, entry: JournalEntry) -> Result<()> {
-    let (view, call) = (node.view()?, &NoteEntry(group, entry));
+    tell_all(node, group, &NoteEntry(group, entry)).await
+}
+
+pub async fn spread_revocations(
+    node: &HistoryNode,
+    revoked: Vec<Revocation>,
+    passed_ms: Millis,
+) -> Result<()> {
+    tell_all(node, CONTROL, &NoteRevocations { revoked, passed_ms }).await
+}
+
+/// Tells every node, since an old backup may give the log to any. Most of its holders must answer.
+async fn tell_all(node: &HistoryNode, group: GroupId, call: &(impl Tagged + Sync)) -> Result<()> {
+    let view = node.view()?;
     let tell = async |at: &String| {
         let answer = timeout(HEAD_START, node.call(at, call, Bytes::new())).await;
-        matches!(answer, Ok(Ok(()))).then(|| at.clone())
+        matches!(answer, Ok(Ok(_))).then(|| at.clone())
     };
     let addresses = Vec::from_iter(view.topology.by_address().into_keys());
     let told =
@@ -174,7 +220,11 @@ impl<'a> Stored<'a> {
     }
 
     pub(super) async fn lift_fence(&self) -> Result<()> {
-        let path = self.path(self.own, JournalEntry::Fenced);
+        self.remove(JournalEntry::Fenced).await
+    }
+
+    async fn remove(&self, entry: JournalEntry) -> Result<()> {
+        let path = self.path(self.own, entry);
         ask(self.objects, &path, self.objects.delete(&path)).await.map(drop)
     }
 
@@ -182,6 +232,27 @@ impl<'a> Stored<'a> {
     pub(super) async fn mirror(&self, catalog: &Catalog, journal: &Journal) -> Result<()> {
         for entry in catalog.journal_entries().filter(|it| !journal.contains(&(self.own, *it))) {
             self.add(self.own, entry).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds the revocations on this disk that the control log's `journal` lacks, and deletes spent ones.
+    pub(super) async fn mirror_revocations(
+        &self,
+        node: &HistoryNode,
+        journal: &Journal,
+        passed_ms: Millis,
+    ) -> Result<()> {
+        let on_disk = ReadJournal(CONTROL).serve(&node.shared(), Bytes::new()).await?;
+        for &(timeline, entry) in on_disk.difference(journal) {
+            if timeline == self.own && matches!(entry, JournalEntry::Revoked(_)) {
+                self.add(timeline, entry).await?;
+            }
+        }
+        for &(timeline, entry) in journal {
+            if timeline == self.own && entry.is_spent_at(passed_ms) {
+                self.remove(entry).await?;
+            }
         }
         Ok(())
     }

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use super::HistoryNode;
 use super::journal::{Stored, founded_as};
-use super::logs::CountAge;
+use super::logs::{CountAge, RevokeAgain};
 use super::machine::commit;
 use super::remote::{INTERVAL, SWEEP_EVERY, has, has_any};
 use super::resume::NOT_REPEATED;
@@ -37,14 +37,22 @@ pub(super) const FENCED: &str =
     "a restore of this cluster has taken over its objects; stop one of the two clusters";
 
 impl History {
-    /// Fails from a restore until the erasures since its backup are in force again. Callers retry.
+    /// Fails from a restore, or the loss of a majority, until the erasures and revocations that the log has
+    /// missed are in force again. Callers retry.
     pub fn require_replayed(&self, node: &HistoryNode) -> Result<()> {
-        let replayed_as =
-            self.catalog().lineage.restored_as.map_or_else(|| founded_as(node), Ok)?;
-        if replayed_as == node.view()?.cluster {
+        if self.replayed_as(node)? == node.view()?.cluster && !self.awaits_recall(node) {
             return Ok(());
         }
         Err(Fault::Elsewhere(None))
+    }
+
+    fn replayed_as(&self, node: &HistoryNode) -> Result<Timeline> {
+        self.catalog().lineage.restored_as.map_or_else(|| founded_as(node), Ok)
+    }
+
+    /// Whether it has taken the first step after a restore, if there was one.
+    pub(super) fn is_resumed(&self, node: &HistoryNode) -> bool {
+        self.replayed_as(node).is_ok_and(|it| Some(it) == node.cluster_id())
     }
 }
 
@@ -89,7 +97,7 @@ pub(super) fn warnings(
     lineage: &Lineage,
 ) -> impl Iterator<Item = &'static str> + use<> {
     let blind = "this restore has found no journal, so vehicles that were erased after its backup \
-        are back. Erase them again, and then give `convoy admin take-over`";
+        are back, and so are revoked tokens. Erase and revoke them again, and then give `convoy admin take-over`";
     let left = "erased fixes remain in the objects of the cluster that this one was restored \
         from. If that is gone, `convoy admin take-over` deletes them";
     let has_left = lineage.has_left_fixes && node.env.remote.is_some();
@@ -111,13 +119,14 @@ pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica
     let mut followed: Option<((usize, usize, usize), Instant)> = None;
     let mut asked = BTreeSet::new();
     loop {
-        let is_replayed = history.require_replayed(node).is_ok();
+        let is_replayed = history.is_resumed(node);
         let (news, is_drill) = {
             let state = history.state.lock();
             let is_drill = state.catalog.lineage.is_drill();
             let nodes =
                 node.view().ok().filter(|_| is_drill).map_or(0, |it| it.topology.nodes.len());
-            ((state.catalog.erased.len(), state.missed_objects().count(), nodes), is_drill)
+            let orders = state.catalog.erased.len() + state.revocations.0;
+            ((orders, state.missed_objects().count(), nodes), is_drill)
         };
         if !replica.state().leading || node.known_charter().is_err() {
             followed = None;
@@ -146,7 +155,7 @@ impl Heir<'_> {
     /// Brings the catalog and the journal in the store into step. Says if nothing is left to wait for.
     async fn follow(&self, asked: &mut BTreeSet<String>) -> Result<bool> {
         let stored = Stored::of(self.node, self.history.group)?;
-        if self.history.require_replayed(self.node).is_err() {
+        if !self.history.is_resumed(self.node) {
             return self.resume(stored.as_ref()).await.map(|()| false);
         }
         let has_asked_all = self.hear_other_disks(asked).await?;
@@ -158,6 +167,9 @@ impl Heir<'_> {
             if !catalog.erased.is_empty() {
                 self.mind_partial_takeover(&stored, &journal, &catalog.lineage).await?;
             }
+        } else if self.history.group == CONTROL {
+            let (_, passed_ms) = self.history.state.lock().revocations;
+            stored.mirror_revocations(self.node, &journal, passed_ms).await?;
         }
         self.history.state.lock().journaled = catalog.erased.len();
         if journal.contains(&(stored.own, JournalEntry::Fenced)) {
@@ -212,20 +224,27 @@ impl Heir<'_> {
         journal: &Journal,
         is_author: impl Fn(&Timeline) -> bool,
     ) -> Result<()> {
+        let mut revoked = Vec::new();
         for (_, entry) in journal.iter().filter(|(timeline, _)| is_author(timeline)) {
             if let JournalEntry::Erased(record) = *entry {
                 self.edit(|it| (!it.erased.contains(&record)).then(|| Edit::Erase(record.into())))
                     .await?;
+            } else if let JournalEntry::Revoked(token) = entry {
+                revoked.push(token.digest);
             }
         }
-        Ok(())
+        if revoked.is_empty() {
+            Ok(())
+        } else {
+            self.node.ask(CONTROL, &RevokeAgain(revoked)).await
+        }
     }
 
     /// Does what the other timelines have written down. Says if that is all done.
     pub(super) async fn learn(&self, stored: &Stored<'_>, journal: &Journal) -> Result<bool> {
         let lineage = self.history.catalog().lineage.clone();
         let authors = authors(&lineage, journal, stored.own);
-        self.replay(journal, |timeline| authors.contains(timeline)).await?;
+        self.replay(journal, |it| *it == stored.own || authors.contains(it)).await?;
         self.edit(|catalog| {
             let mut lineage = catalog.lineage.clone();
             lineage.unheard.retain(|&it, &mut bound_ms| !has_all_since(journal, it, bound_ms));

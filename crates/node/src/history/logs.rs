@@ -51,3 +51,7 @@ pub struct CountAge {
     pub of_fixes: bool,
     pub until_ms: Millis,
 }
+
+/// Has the coordinator revoke those of some tokens that the control log still has.
+#[derive(Serialize, Deserialize)]
+pub struct RevokeAgain(pub Vec<u128>);

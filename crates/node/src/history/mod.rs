@@ -19,6 +19,7 @@ mod loss;
 pub mod machine;
 pub mod missed;
 pub mod read;
+mod recall;
 pub mod remote;
 mod resume;
 mod room;
@@ -64,6 +65,7 @@ crate::rpc::calls! {
     202 => takeover::FindLastCopies,
     203 => lineage::AskDescent,
     204 => resume::AskRestored,
+    205 => journal::NoteRevocations,
 }
 
 /// How long a file outlasts its merge, for the exports and backups that are under way.
@@ -142,6 +144,10 @@ struct State {
     erased_but_for_lost: usize,
     /// How many of the catalog's recorded erasures are known to be in the store's journal.
     journaled: usize,
+    /// The latest term in which this leader has asked the nodes for their journals.
+    recalled_in_term: Option<u64>,
+    /// How often this node has been told of revocations, and the real time that had passed by the last.
+    revocations: (usize, Millis),
     /// From when on each running export needs the fixes, and when its word lapses.
     leases: BTreeMap<Token, (Millis, Instant)>,
     /// The latest term in which this copy has led, and since when.
@@ -313,6 +319,7 @@ impl History {
             missed::run(&node, &self, &replica),
             journal::keep(&node, &self),
             lineage::run(&node, &self, &replica),
+            recall::run(&node, &self, &replica),
         );
     }
 }
@@ -382,7 +389,7 @@ impl HistoryNode {
             || copies.values().any(is_unprobed).then(|| "checking the object store".into());
         let replaying = || {
             self.known_charter().ok()?;
-            let is_any = copies.values().any(|it| it.require_replayed(self).is_err());
+            let is_any = copies.values().any(|it| !it.is_resumed(self));
             is_any.then(|| "restored, and still looking for erasures since the backup".into())
         };
         troubles

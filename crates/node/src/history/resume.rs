@@ -1,4 +1,4 @@
-//! How a restored log begins: it finds the erasures since its backup, and records where it forked.
+//! How a restored log begins: it finds the erasures and revocations since its backup, and records where it forked.
 //!
 //! Only the erasures of its ancestors, and of restores that have taken over, are repeated. One that was
 //! tried out in a drill must not reach the history of that drill's original.
@@ -26,7 +26,7 @@ use crate::topology::{CONTROL, Role, Topology};
 /// Among a lineage's `unheard`, the bound of a drill whose erasures were found. No journal vouches for it.
 pub(super) const NOT_REPEATED: Millis = Millis::MIN;
 /// Every shard asks, so a large cluster's nodes are asked a few at a time.
-const ASKED_AT_ONCE: usize = 16;
+pub(super) const ASKED_AT_ONCE: usize = 16;
 
 /// Asks whether a node's folder has the note of this restore.
 #[derive(Serialize, Deserialize)]
@@ -58,7 +58,7 @@ async fn is_old_restore(node: &HistoryNode) -> Result<bool> {
 }
 
 /// The answers that come soon.
-async fn ask_each<C: Tagged + Sync>(
+pub(super) async fn ask_each<C: Tagged + Sync>(
     node: &HistoryNode,
     nodes: &[Address],
     call: &C,
@@ -110,7 +110,7 @@ impl Heir<'_> {
             version: catalog.version - replayed as u64,
             slice: node.host.store().note(SLICE_NOTE).map(|note| decode(&note)),
         };
-        if self.history.require_replayed(node).is_ok() {
+        if self.history.is_resumed(node) {
             return Ok(());
         }
         let is_old = is_old_restore(node).await?;
@@ -122,6 +122,9 @@ impl Heir<'_> {
             // A partition that begins after the takeover has inherited nothing.
             if group != CONTROL && catalog.version == 0 && has_taken_over(node).await? {
                 lineage.taken = Some(Default::default());
+            }
+            if group == CONTROL {
+                self.recall(&lineage, &holders(node, group)?).await?;
             }
             lineage.unheard.clear();
             return self.edit(|_| end(&lineage)).await;
@@ -195,13 +198,21 @@ impl Heir<'_> {
     /// have been retired before an erasure, and their successors join last. Says if none is left.
     pub(super) async fn hear_other_disks(&self, asked: &mut BTreeSet<Address>) -> Result<bool> {
         let (node, lineage) = (self.node, self.history.catalog().lineage.clone());
-        if !lineage.is_drill() || !self.history.is_shard(node)? {
+        let is_control = self.history.group == CONTROL;
+        if !lineage.is_drill() || !(is_control || self.history.is_shard(node)?) {
             return Ok(true);
         }
         let mut left = Vec::from_iter(node.view()?.topology.by_address().into_keys().cloned());
         left.retain(|at| !asked.contains(at) && !node.is_down(at));
         let (some, call) =
             (&left[..left.len().min(ASKED_AT_ONCE)], ReadJournal(self.history.group));
+        if is_control {
+            let heard =
+                if some.is_empty() { Vec::new() } else { self.recall(&lineage, some).await? };
+            let is_done = heard.len() == left.len();
+            asked.extend(heard);
+            return Ok(is_done);
+        }
         let (disks, journals): (Vec<_>, Vec<_>) =
             ask_each(node, some, &call).await.into_iter().unzip();
         let journal = journals.into_iter().flatten().collect();

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::{Row, Store, export, files_with, found, sum};
 use crate::cluster::{Cluster, SHARDS};
 use crate::losses::{back_up, back_up_first, restart_from};
+use crate::recall::{issue, revoke, tokens};
 use crate::runner::run_all;
 use crate::seconds;
 
@@ -672,6 +673,26 @@ fn a_restore_repeats_an_erasure_that_only_a_node_which_joins_later_knows_of() {
         cluster.start(3).await;
         sleep(seconds(20.0)).await;
         assert_eq!(first_export(&cluster).await.len(), 59);
+    });
+}
+
+/// The first is restored in place, and the second on new machines, from its store.
+#[test]
+fn a_restore_brings_no_revoked_token_back() {
+    run_all(0..2, async |seed| {
+        let mut story = Story::new(seed).await;
+        let node = story.original.node(0).unwrap();
+        issue(&*node, &[1, 2], None).await;
+        story.images = back_up(&story.original, "with-tokens").await;
+        revoke(&*node, 1).await;
+        sleep(seconds(10.0)).await;
+        let restored = if seed == 0 {
+            story.restore_in_place().await;
+            story.original
+        } else {
+            story.restore_elsewhere(seed + 100, true).await
+        };
+        assert_eq!(tokens(&*restored.node(0).unwrap()).await, [2]);
     });
 }
 
