@@ -59,3 +59,4 @@ service has synchronised the clock. The cluster now goes by those: see [measured
 **Tests.** `node/tests/simulation/holdover.rs`, those in `node/src/clock/anchor.rs`, and the scripts `K16-*` and `N5-*` in `tests/known-bugs/cluster/fixed`.
 
 **What remains.** Fast clocks are still followed if a time service lies, at the founding, and after a boot of nodes that have `trust_clock_at_boot`, which those on loopback have by default.
+A lying service gives the machines the same input as a true one after a longer stop, so no fix can tell them apart. `open_w16_…` in `holdover.rs` shows that case (W16).

@@ -23,4 +23,6 @@ By reading, they also kept zones, tags, boards and route models that the log had
 **Test.** `a_stale_control_log_publishes_and_takes_orders_again` in `simulation/lost_logs.rs`, and `a_node_forgets_the_tags_that_the_control_log_has_lost` in dispatch. Each was seen to fail with its part of the fix turned off. The first also passed on 40 more seeds, with gaps of 0.3 to 45 s.
 The tester's two scripts failed before it, and passed three times of three with it. No test compares the route models afterwards.
 
-**Cost.** The control log's checkpoint has version 9. The log waits for most nodes of every other log, which alerts need anyway. See [N200](N200-slices-published-twice.md) for what is left.
+**Cost.** The control log's checkpoint has version 9. The log waits for most nodes of every other log, which alerts need anyway. See also [N200](N200-slices-published-twice.md).
+
+**What is left.** A control log with no copy cannot start empty: `open_l2_…` in `simulation/lost_logs.rs`. No fix has been tried.

@@ -36,9 +36,9 @@ took 60 ms and more. Run side by side later, the builds before and after both pa
 - Stopping a replica that is outbid. A rolled-back disk is outbid by its own dead future.
 - Recovering anew when a *survey* shows a later number. A twin to which no message is routed keeps surveying, and would depose the other each time.
 
-**What is left.** None of these has been shown; they follow from the design.
+**What is left.** `open_l8_…` in `twins.rs` shows the first. The others follow from the design.
 
-- A log with one copy has no peer to tell twins apart. `trust-disk` waives the peers' word.
+- A log with one copy has no peer to tell twins apart. No fix is possible: a clone that cannot reach its original sees just what a moved node sees, and that must go on. `trust-disk` waives the peers' word.
 - A log that is founded while both twins run needs no survey. It can fork if its other two founders are cut apart from its first moment, each with a twin.
 - A twin is an old disk to whoever recovers from it. With another disk rolled back too, that is one more than the fault model has.
 - Followers store what a leader passes on a few milliseconds after they act on it. With five copies, two could lose power within that time, and recover without that leader.

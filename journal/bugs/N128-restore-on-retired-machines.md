@@ -1,6 +1,6 @@
 # N128: a restore undoes an erasure that was ordered after the backup's holders were removed
 
-State: partly fixed
+State: partly fixed. The rest is impossible.
 
 **Found by** an independent tester (a model), with the script `restore-on-retired-machines-undoes-erasure.py`.
 
@@ -12,5 +12,12 @@ State: partly fixed
 
 **Test.** `a_restore_repeats_an_erasure_that_only_a_node_which_joins_later_knows_of`, in `node/tests/simulation/compaction/restored.rs`, seen to fail without the fix.
 
-**Cost.** Two calls for each shard and node. The erased fixes can be read until such a node has joined. Without a store, and if none joins before the takeover,
-they stay, with no warning: a retired machine's journal still vouches for itself.
+**Cost.** Two calls for each shard and node. The erased fixes can be read until such a node has joined.
+
+**Drained machines.** A node that gives up a shard while it is being drained now stops vouching for it. So a restore on such machines waits for the store, or warns:
+`a_restore_on_machines_that_were_drained_since_…`. It also does so if they had missed nothing.
+
+**An erasure that was under way (L7)** could be missing from the store. The order now writes it there before it answers, unless that takes over 2 s: `an_erasure_is_in_the_store_by_its_answer`.
+
+**What no fix can reach.** Take machines that died after the backup, and no store. Their disks are the same whether their successors took an erasure or the cluster ended with them.
+A restore on them can neither repeat it, nor warn, unless every restore warns: `open_n128_…`.

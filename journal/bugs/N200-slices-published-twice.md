@@ -1,6 +1,6 @@
 # N200: a stale last copy publishes slices a second time
 
-State: partly fixed
+State: fixed
 
 **Found by** a developer (a model), while fixing [L2](L2-stale-control-log-never-resumes.md).
 
@@ -10,11 +10,9 @@ State: partly fixed
 
 **Fix.** If no shard has kept its majority, all slices up to the present are numbered anew. So no receiver drops a new end as a repeat. `verify` allows for that.
 
-**Test.** `a_slice_that_is_published_twice_uses_no_index_twice`. It was seen to fail without the fix.
+After those slices the groups restart. So a reader that had passed them gets `groups_restarted`, and a webhook [`groups.restarted`](N234-stale-control-log-alerts-never-end.md).
 
-**Cost.** Those slices are renumbered, and count in `lost_slices`, also if the copy had missed nothing. It cannot know.
+**Tests.** `a_slice_that_is_published_twice_uses_no_index_twice`, and `a_reader_that_has_passed_slices_…`, which was an expected failure.
 
-**What is left.**
-
-- A reader whose cursor had passed those slices is not told, and must fetch the groups again: `open_n200_…` in `simulation/lost_logs.rs`. A restart of the groups would tell it, but would also change every ID when nothing was lost.
-- An alert that began in slices which the control log has lost gets no end at a webhook, unless an event partition has it. The log that knew of the message is gone.
+**Cost.** Those slices are renumbered and count in `lost_slices`, and open groups get new IDs, also if the copy had missed nothing. It cannot know.
+Until the restart, such a reader can get an end or a change of a group whose start it has passed.

@@ -16,4 +16,16 @@ and not the control log would then save a revoked sender's positions.
 The first of those two was an expected failure.
 
 **Cost.** If the control log is out for more than 6 to 10 s, senders with issued tokens get 503 even where shards could save, and positions
-that they hold past their slice's close become late. Tokens of the key folder are not affected. A restore still brings back its backup's tokens.
+that they hold past their slice's close become late. Tokens of the key folder are not affected.
+
+## Revocations that a restore or a stale control log has missed
+
+Tokens are records, and went back with the log. Each revocation is now also an entry in every node's journal and in the store's, as an erasure is (`control/revocations.rs`).
+A control log that has gone back answers no question about tokens until it has repeated those. An entry is deleted once its token has expired, so sign-outs do not pile up.
+
+**Tests.** `simulation/recall.rs`, and `a_restore_brings_no_revoked_token_back`.
+
+**Cost.** A revocation calls every node, and waits up to 250 ms for them. The store has it some seconds later. It takes effect at cluster version 4.
+
+**What is left.** The cases in which an erasure is undone too: [N128](N128-restore-on-retired-machines.md) and [N233](N233-erased-vehicle-returns-after-trust-disk.md).
+No journal has what 0.6.0 revoked. The identity provider's settings go back, as all settings do.

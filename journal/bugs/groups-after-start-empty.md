@@ -65,4 +65,5 @@ Triage knows the members of every alert. It records those that it ends so (`tria
 
 ## What remains
 
-A lost standing group or crowd that was never an alert gets no `group.ended` at a webhook or in a tenant's feed. No log that is left has its members.
+A lost standing group or crowd that was never an alert gets no `group.ended`, since no log that is left has its members. It ends by `groups_restarted` in a feed, and by
+[`groups.restarted`](N234-stale-control-log-alerts-never-end.md) at a webhook.

@@ -44,7 +44,7 @@ pub use budget::{Places, Share};
 pub use change::{Change, log_read};
 pub use error::{ApiError, ErrorBody};
 pub use extract::{JsonBody, List, Params, Time, page_limit};
-pub use feed::{Notes, TenantEvent, TenantFeed, TenantPage, TriageFeed, Triaged};
+pub use feed::{Notes, TenantEvent, TenantFeed, TenantPage, TriageFeed, Triaged, restart};
 pub use limits::{Lane, Limits};
 pub use serve::{Stopping, serve};
 

@@ -8,6 +8,7 @@ mod body;
 pub mod events;
 mod reader;
 mod rendered;
+pub mod restart;
 pub mod schema;
 mod selection;
 mod shares;

@@ -92,7 +92,7 @@ pub trait TriageFeed: Send + Sync {
 type Flight = WeakShared<BoxFuture<'static, Result<Page>>>;
 
 pub struct Source {
-    service: Arc<dyn Service>,
+    pub(super) service: Arc<dyn Service>,
     triage: Option<Arc<dyn TriageFeed>>,
     /// If this is the tenants' feed.
     pub(super) dealing: Option<Dealing>,

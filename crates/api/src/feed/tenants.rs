@@ -11,6 +11,7 @@ use convoy_service::{Result, Service, ServiceError};
 use parking_lot::Mutex;
 
 use super::rendered::{Class, Framing};
+use super::restart;
 use super::selection::Selection;
 use super::source::{Fetch, Source, TriageFeed};
 use crate::{Aliases, Limits, Tenant};
@@ -131,6 +132,13 @@ impl TenantFeed {
             }
         }
         let slices = after.through() + 1..=page.through;
+        for &slice in page.losses.restarts.iter().filter(|it| slices.contains(it)) {
+            let data = restart::data(&self.0.service.charter()?.settings, &page.losses, slice);
+            let place = events.partition_point(|it| it.cursor.slice <= slice);
+            let (cursor, json) = (Cursor::after_slice(slice), data.to_string().into());
+            events
+                .insert(place, TenantEvent { cursor, json, kind: None, was: None, is_last: false });
+        }
         let lost_slices = page.losses.count_among(slices.clone())
             + self.0.dealing.as_ref().map_or(0, |it| it.lost_among(slices));
         Ok(TenantPage { events, through: page.through, lost_slices })

@@ -1,12 +1,13 @@
 //! What is posted.
 
+use convoy_api::restart;
 use convoy_core::time::rfc3339;
 use convoy_core::{
     Ending, Event, Group, GroupChange, GroupEvent, GroupId, Kind, Point, Slice, SliceEvents,
     Vehicle,
 };
 use convoy_service::Charter;
-use convoy_service::wire::Cursor;
+use convoy_service::wire::{Cursor, Losses};
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -171,6 +172,12 @@ impl Writer<'_> {
         let key = format!("e{:016x}", xxh3_64(incident.to_string().as_bytes()));
         let ranking = self.assessed.get(&incident).map(|it| self.ranking(it, true));
         self.message(incident, (slice, key), data, ranking)
+    }
+
+    pub fn of_restart(&self, losses: &Losses, slice: Slice) -> Message {
+        let of_no_vehicle = IncidentId::from(&GroupId { born: slice, vehicle: Vehicle::default() });
+        let data = restart::data(&self.charter.settings, losses, slice);
+        self.message(of_no_vehicle, (slice, restart::KEY.into()), data, None)
     }
 
     pub fn of_silence(&self, assessment: &Assessment, silence: Silence, now: Slice) -> Message {

@@ -358,7 +358,7 @@ impl<'a> Runner<'a> {
         Ok(())
     }
 
-    /// If the groups restart in this slice, delivers the ends that the feed lacks.
+    /// If the groups restart in this slice, delivers the ends that the feed lacks, and then word of that.
     async fn end_lost_groups(
         &mut self,
         rules: &Rules,
@@ -372,13 +372,18 @@ impl<'a> Runner<'a> {
         let lost = lost_groups::read(&*self.dispatch.service, slice).await?;
         let writer = Writer { charter: &self.charter, rules, assessed: &self.assessed.latest };
         let (told, types) = (memory.end_groups_before(slice), &self.endpoint.filter.types);
+        if !types.is_empty() && !types.contains(&EventType::GroupEnded) {
+            return Ok(());
+        }
         let write = |id| {
             let group = lost.groups.get(&id)?;
             let mut message = writer.of_lost_end(slice, id, group);
             message.receipt.learnt.push(memory.entry(&message.incident));
-            (types.is_empty() || types.contains(&EventType::GroupEnded)).then_some(message)
+            Some(message)
         };
-        let mut messages = Vec::from_iter(told.into_iter().filter_map(write)).into_iter();
+        let ends = told.into_iter().filter_map(write);
+        let mut messages =
+            Vec::from_iter(ends.chain([writer.of_restart(&self.losses, slice)])).into_iter();
         self.delivery.deliver(&mut self.state, &mut messages).await
     }
 

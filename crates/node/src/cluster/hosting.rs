@@ -22,7 +22,7 @@ use crate::history::machine::WithHistory;
 use crate::history::{self, History};
 use crate::rpc::{Call, Fault, Result};
 use crate::shard::{ShardCopy, ShardMachine};
-use crate::topology::{CONTROL, Role, Topology, View};
+use crate::topology::{CONTROL, Role, Standing, Topology, View};
 
 const RESTART_PAUSE: Duration = Duration::from_secs(10);
 const COUNT_PAUSE: Duration = Duration::from_secs(1);
@@ -130,6 +130,11 @@ async fn conform(node: &Arc<ClusterNode>, view: &View) -> io::Result<()> {
         // A group that this view has never heard of belongs to a newer one.
         if !held.contains_key(&group) && (group as usize) < topology.groups.len() {
             tracing::info!(group = topology.name(group), "discarding a copy that has moved");
+            if topology.nodes.get(&node.id).is_none_or(|it| it.standing != Standing::Active)
+                && let Err(error) = history::journal::stop_vouching(&node.histories, group).await
+            {
+                tracing::warn!(%error, "cannot mark the journal as incomplete");
+            }
             discard(node, group).await;
         }
     }

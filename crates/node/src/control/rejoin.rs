@@ -3,6 +3,7 @@
 //! It first takes the newest topology that any member knows, and until then changes none and runs no slice.
 //! Then it gives up the slices that the shards have left behind. If every shard may be as stale, nothing shows
 //! what readers have had. All slices up to the present are then *in doubt*, and are numbered anew.
+//! After them the groups restart, since a reader may have had other events in them.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -56,6 +57,9 @@ impl State {
     }
 
     pub(super) fn end_doubt(&mut self) {
+        if self.is_in_doubt() {
+            self.restart_groups();
+        }
         for run in self.alerts.losses.slices.iter_mut().filter(|it| *it.end() == Slice::MAX) {
             *run = *run.start()..=self.alerts.published;
         }

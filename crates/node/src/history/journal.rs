@@ -101,6 +101,27 @@ async fn mirror_on_disk(node: &HistoryNode, history: &History) {
     }
 }
 
+/// A node that is leaving will hear of no later erasure, so its journal must not vouch for a log that it
+/// gives up. Only holding that log again makes it do so.
+pub async fn stop_vouching(node: &HistoryNode, group: GroupId) -> io::Result<()> {
+    let (Ok(folder), Some(own)) = (folder(node, group), node.cluster_id()) else { return Ok(()) };
+    let vouches = move |name: &String| matches!(JournalEntry::parse(name), Some((it, JournalEntry::Since(_))) if it == own);
+    let remove = node.env.disk.run(move |disk| {
+        disk.list(&folder)?.into_iter().filter(vouches).try_for_each(|name| {
+            disk.remove(&format!("{folder}/{name}"))?;
+            disk.sync_folder(&folder)
+        })
+    });
+    remove.await
+}
+
+/// Writes an entry in the store, if that answers soon. Otherwise the log's leader does so later.
+pub async fn try_to_store(node: &HistoryNode, group: GroupId, entry: JournalEntry) {
+    if let Ok(Some(stored)) = Stored::of(node, group) {
+        timeout(HEAD_START, stored.add(stored.own, entry)).await.ok();
+    }
+}
+
 /// Has a node write an entry in its journal, whether or not it holds the log.
 #[derive(Serialize, Deserialize)]
 pub struct NoteEntry(GroupId, JournalEntry);

@@ -97,7 +97,7 @@ pub(super) fn warnings(
     lineage: &Lineage,
 ) -> impl Iterator<Item = &'static str> + use<> {
     let blind = "this restore has found no journal, so vehicles that were erased after its backup \
-        are back, and so are revoked tokens. Erase and revoke them again, and then give `convoy admin take-over`";
+        may be back, and so may revoked tokens. Erase and revoke them again, and then give `convoy admin take-over`";
     let left = "erased fixes remain in the objects of the cluster that this one was restored \
         from. If that is gone, `convoy admin take-over` deletes them";
     let has_left = lineage.has_left_fixes && node.env.remote.is_some();

@@ -52,10 +52,11 @@ async fn erase_in(node: &ShardNode, shards: &BTreeSet<usize>, vehicle: &Vehicle)
     let erase = async |shard| {
         let (group, erasure) =
             (node.log_of(shard)?, Erasure { vehicle: vehicle.clone(), before_ms });
-        let record = erasure.record();
+        let entry = JournalEntry::Erased(erasure.record());
         node.ask(group, &EraseBefore { shard, erasure }).await?;
         let noticed = Instant::now() + NOTICE;
-        journal::spread(&node.histories, group, JournalEntry::Erased(record)).await?;
+        let in_store = journal::try_to_store(&node.histories, group, entry);
+        tokio::join!(journal::spread(&node.histories, group, entry), in_store).0?;
         while node.ask(CONTROL, &ReadStatus).await?.replicas[group as usize]
             .history
             .erased_before_ms

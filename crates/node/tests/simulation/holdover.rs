@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use convoy_core::time::TIME_END_MS;
 use convoy_core::{Millis, Verdict};
@@ -211,4 +211,20 @@ fn a_coordinator_whose_clock_no_other_confirms_stamps_by_the_stop() {
             assert!((0..=20_000).contains(&age_ms), "{age_ms}");
         }
     });
+}
+
+#[test]
+#[should_panic(expected = "W16")]
+fn open_w16_a_lying_time_service_makes_no_good_fix_late() {
+    static IS_LATE: AtomicBool = AtomicBool::new(false);
+    run_all(0..1, async |seed| {
+        let cluster = wary_cluster(seed).await;
+        restart(&cluster, 0..3, HOUR_MS).await;
+        synchronize(&cluster, 0..3);
+        cluster.heal().await;
+        set_clocks(&cluster, 0..3, 0);
+        sleep(seconds(10.0)).await;
+        IS_LATE.store(report(&cluster, 0).await != Verdict::Saved, Relaxed);
+    });
+    assert!(!IS_LATE.load(Relaxed), "W16: the fix's slice was closed early");
 }

@@ -266,20 +266,24 @@ fn a_slice_that_is_published_twice_uses_no_index_twice() {
 }
 
 #[test]
-#[should_panic(expected = "N200")]
-fn open_n200_a_reader_that_has_passed_a_slice_is_told_that_it_was_published_anew() {
-    static AGREES: AtomicBool = AtomicBool::new(false);
-    run_all(0..1, async |seed| {
+fn a_reader_that_has_passed_slices_which_are_published_anew_is_left_with_no_group_of_theirs() {
+    run_all(0..4, async |seed| {
         let (feed, cluster) = publish_twice(seed).await;
         let (node, last) = (cluster.node(0).unwrap(), feed.last().unwrap().slice);
-        let restart =
-            node.feed(Some(last - 1), seconds(1.0)).await.unwrap().losses.restart_by(last);
-        let mut roster = Roster::default();
-        feed.iter().for_each(|it| roster.apply(&it.events));
-        roster.groups.retain(|id, _| Some(id.born) >= restart);
-        AGREES.store(roster == *node.groups(Some(last)).await.unwrap().1, Relaxed);
+        let (published, groups) = node.groups(None).await.unwrap();
+        let (mut roster, mut after) = (Roster::default(), last - 1);
+        feed.iter().filter(|it| it.slice < last).for_each(|it| roster.apply(&it.events));
+        while after < published {
+            let page = node.feed(Some(after), seconds(1.0)).await.unwrap();
+            after = page.through.min(published);
+            page.slices
+                .iter()
+                .filter(|it| it.slice <= after)
+                .for_each(|it| roster.apply(&it.events));
+            roster.groups.retain(|id, _| Some(id.born) >= page.losses.restart_by(after));
+        }
+        assert_eq!(roster, *groups);
     });
-    assert!(AGREES.load(Relaxed), "N200: the reader has other groups than the cluster");
 }
 
 /// The delays strike the advance, the release, the adoption and the record of it.
@@ -428,4 +432,20 @@ fn open_w4_a_convoy_that_a_loss_has_not_touched_keeps_its_id() {
         IS_KEPT.store(id().await == before, Relaxed);
     });
     assert!(IS_KEPT.load(Relaxed), "W4: it has a new ID");
+}
+
+#[test]
+#[should_panic(expected = "L2")]
+fn open_l2_the_shards_can_go_on_without_any_copy_of_the_control_log() {
+    static GOES_ON: AtomicBool = AtomicBool::new(false);
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found_together(seed, 6).await;
+        let logs = vec![cluster.heal().await.replicas.remove(0).name];
+        replace_disks(&cluster, &[0, 1, 2]).await;
+        GOES_ON.store(
+            cluster.node(4).unwrap().order(Order::StartEmpty { logs }).await.is_ok(),
+            Relaxed,
+        );
+    });
+    assert!(GOES_ON.load(Relaxed), "L2: only a restore helps");
 }

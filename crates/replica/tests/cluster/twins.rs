@@ -81,6 +81,19 @@ fn the_original_votes_again_once_its_twin_is_gone() {
     });
 }
 
+#[test]
+#[should_panic(expected = "L8")]
+fn open_l8_of_the_twins_of_a_logs_only_copy_only_one_commits() {
+    convoy_replica::sim::run(0, async {
+        let cluster = Cluster::found(0, 1, 2).await;
+        cluster.assert_whole(&[0]).await;
+        cluster.split(&[0], &[1]);
+        cluster.start_on_copy(0, 1).await;
+        cluster.acquaint(&[1]);
+        assert!(!(cluster.commits(&[0]).await && cluster.commits(&[1]).await), "L8: both commit");
+    });
+}
+
 /// One of three or five voters has a twin. The network often splits between the two, amid other faults.
 async fn storm(seed: u64) {
     let (count, twin) = ([3, 3, 5][seed as usize % 3], NODES);

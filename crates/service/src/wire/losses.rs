@@ -33,6 +33,13 @@ impl Losses {
         self.restarts.iter().copied().rfind(|it| *it <= slice)
     }
 
+    /// The first slice whose events may have been lost since the restart before this one.
+    pub fn first_lost_before(&self, restart: Slice) -> Option<Slice> {
+        let earlier = self.restart_by(restart - 1);
+        let runs = self.slices.iter().filter(|it| Some(*it.end()) >= earlier);
+        runs.map(|it| *it.start()).filter(|it| *it < restart).min()
+    }
+
     /// How many of some slices may have lost events.
     pub fn count_among(&self, slices: RangeInclusive<Slice>) -> i64 {
         let last = self.slices.iter().map(|it| *it.end()).max();

@@ -51,10 +51,13 @@ for path, receiver in (("webhooks", own), ("tenant-webhooks", tenants)):
         faults.append(f"{path}: an ID names two events")
     if unended := set(ids(receiver.taken, "group.started")) - set(ids(receiver.taken, "group.ended")):
         faults.append(f"{path}: these have no end: {unended}")
+    if not ids(receiver.taken, "groups.restarted") and not CONTROL:
+        faults.append(f"{path}: it is not told of the restart")
 if skipped := set(owed) - set(ids(own.taken, "group.started")):
     faults.append(f"skipped: {skipped}")
 if len(set(ids(tenants.taken, "group.started"))) != len(set(ids(starts[:8] + feed(cluster), "group.started"))):
     faults.append("the tenant lacks starts")
-if wrong := {tuple(it["vehicles"]) for it in own.taken} ^ {tuple(members(g)) for g in range(20)}:
+sent = {tuple(it["vehicles"]) for it in own.taken if it["type"] != "groups.restarted"}
+if wrong := sent ^ {tuple(members(g)) for g in range(20)}:
     faults.append(f"sent though muted, or not sent: {wrong}")
 verdict(bool(faults), "; ".join(faults) or "every reader gets what is left, and every alert ends")

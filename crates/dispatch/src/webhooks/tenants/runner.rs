@@ -247,7 +247,9 @@ impl Follower {
         while let [TenantEvent { cursor, json, .. }, rest @ ..] = events {
             let data: Value = serde_json::from_slice(json).map_err(failure)?;
             let timeline = shared.descent.timeline_of(cursor.slice);
-            let id = format!("{timeline}_{}_{}_{}", self.tenant, cursor.slice, data["index"]);
+            let key =
+                cursor.index.map_or(convoy_api::restart::KEY.into(), |_| data["index"].to_string());
+            let id = format!("{timeline}_{}_{}_{key}", self.tenant, cursor.slice);
             let body =
                 json!({ "type": data["type"], "timestamp": data["slice_end"], "data": data });
             let body = body.to_string();

@@ -1,6 +1,7 @@
 //! Files that are damaged, lost, or only fail to be read.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use convoy_core::time::TIME_END_MS;
 use convoy_node::RemoteStore;
@@ -271,11 +272,35 @@ fn a_restore_with_the_wrong_store_deletes_nothing_more() {
 }
 
 #[test]
+#[should_panic(expected = "L14")]
+fn open_l14_no_file_is_lost_once_a_typo_on_all_nodes_is_corrected() {
+    static IS_WHOLE: AtomicBool = AtomicBool::new(false);
+    run_all(0..1, async |_| {
+        let (cluster, _clients, _) = found(1, 3).await;
+        let wrong = RemoteStore { objects: Arc::new(InMemory::new()), after_ms: 300_000 };
+        for store in [Some(wrong), None] {
+            sleep(seconds(150.0)).await;
+            for server in 0..3 {
+                *cluster.servers[server].other_store.lock() = store.clone();
+                cluster.stop(server).await;
+                cluster.start(server).await;
+            }
+        }
+        sleep(seconds(45.0)).await;
+        IS_WHOLE.store(
+            cluster.node(0).unwrap().status().await.unwrap().lost_files().is_empty(),
+            Relaxed,
+        );
+    });
+    assert!(IS_WHOLE.load(Relaxed), "L14: files have been left under the wrong prefix");
+}
+
+#[test]
 fn a_node_that_lacks_its_clusters_store_says_so() {
     run_all(0..1, async |_| {
         let (cluster, _clients, _) = found(1, 3).await;
         sleep(seconds(150.0)).await;
-        cluster.servers[1].lacks_store.store(true, std::sync::atomic::Ordering::Relaxed);
+        cluster.servers[1].lacks_store.store(true, Relaxed);
         cluster.stop(1).await;
         cluster.start(1).await;
         sleep(seconds(10.0)).await;

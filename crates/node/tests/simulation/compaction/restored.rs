@@ -1,7 +1,7 @@
 //! What a restored cluster learns from the journals, and does with the objects that it inherits.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use convoy_core::evidence::Ask;
 use convoy_core::{Fix, FixBatch, Point, Verdict};
@@ -62,16 +62,9 @@ impl Story {
 
     async fn restore_from(&self, images: &[DiskImage]) {
         (0..3).for_each(|server| self.original.crash(server));
-        for (index, server) in self.original.servers.iter().enumerate() {
-            let kept = server.disk.files().into_keys().filter(|it| it.starts_with("journal/"));
-            let kept = Vec::from_iter(kept);
+        for (index, image) in images.iter().enumerate() {
+            let kept = replace_data(&self.original, index, image);
             assert!(!kept.is_empty() && !kept.concat().contains("brief"));
-            server.disk.roll_back(&images[index]);
-            let disk = server.disk.mount();
-            for path in &kept {
-                disk.create_folder(path.rsplit_once('/').unwrap().0).unwrap();
-                disk.create(path).unwrap();
-            }
             self.original.start(index).await;
         }
     }
@@ -105,6 +98,22 @@ impl Story {
         let folder = Path::from(format!("{}/{group}", self.original.charter().cluster));
         self.store.list(Some(&folder)).try_collect().await.unwrap()
     }
+}
+
+/// Puts a backup's `data/` on a disk, and leaves its journal as it is. Returns that one's files.
+fn replace_data(cluster: &Cluster, server: usize, image: &DiskImage) -> Vec<String> {
+    let disk = &cluster.servers[server].disk;
+    let journal =
+        || Vec::from_iter(disk.files().into_keys().filter(|it| it.starts_with("journal/")));
+    let kept = journal();
+    disk.roll_back(image);
+    let mounted = disk.mount();
+    journal().iter().for_each(|path| mounted.remove(path).unwrap());
+    for path in &kept {
+        mounted.create_folder(path.rsplit_once('/').unwrap().0).unwrap();
+        mounted.create(path).unwrap();
+    }
+    kept
 }
 
 async fn order(cluster: &Cluster, order: Order) -> Result<(), String> {
@@ -693,6 +702,63 @@ fn a_restore_brings_no_revoked_token_back() {
             story.restore_elsewhere(seed + 100, true).await
         };
         assert_eq!(tokens(&*restored.node(0).unwrap()).await, [2]);
+    });
+}
+
+async fn warns_of_no_journal(cluster: &Cluster) -> bool {
+    sleep(seconds(20.0)).await;
+    let warnings = cluster.node(0).unwrap().status().await.unwrap().warnings;
+    warnings.iter().any(|it| it.contains("found no journal"))
+}
+
+#[test]
+fn a_restore_on_machines_that_were_drained_since_warns_of_erasures_that_they_may_have_missed() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found_in_zones(seed, 6, 3).await;
+        let images = back_up_first(&cluster, 3, "then").await;
+        for server in 3..6 {
+            cluster.start(server).await;
+        }
+        cluster.until("all have joined", |it| it.nodes.len() == 6).await;
+        for server in &cluster.servers[..3] {
+            order(&cluster, Order::Drain { node: server.address.clone() }).await.unwrap();
+        }
+        sleep(seconds(60.0)).await;
+        (0..6).for_each(|server| cluster.crash(server));
+        for (server, image) in images.iter().enumerate() {
+            replace_data(&cluster, server, image);
+            cluster.start(server).await;
+        }
+        assert!(warns_of_no_journal(&cluster).await);
+    });
+}
+
+/// Their disks are as they would be had they died at the backup, and others taken the erasure.
+#[test]
+#[should_panic(expected = "N128")]
+fn open_n128_a_restore_on_machines_that_were_dead_at_an_erasure_repeats_it_or_warns() {
+    static IS_RIGHT: AtomicBool = AtomicBool::new(false);
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        upload_more(&cluster).await;
+        let images = back_up(&cluster, "then").await;
+        order(&cluster, Order::Erase { vehicle: "later-0".into() }).await.unwrap();
+        restart_from(&cluster, &images).await;
+        let is_erased = first_export(&cluster).await.len() == 59;
+        IS_RIGHT.store(is_erased || warns_of_no_journal(&cluster).await, Relaxed);
+    });
+    assert!(IS_RIGHT.load(Relaxed), "N128: the vehicle is back, unnoticed");
+}
+
+#[test]
+fn an_erasure_is_in_the_store_by_its_answer() {
+    run_all(1..2, async |seed| {
+        let story = Story::new(seed).await;
+        for count in 1..=5 {
+            order(&story.original, Order::Erase { vehicle: format!("v{count}") }).await.unwrap();
+            let keys = story.keys_of("journal").await;
+            assert_eq!(keys.iter().filter(|it| it.contains(".erased.")).count(), count);
+        }
     });
 }
 
