@@ -9,7 +9,7 @@
 ## How options were measured
 
 A generator crosses nine kinds of road with nine mixes of trackers, and drives convoys of five and decoys on each. Options were tuned on its seeds 1 and 2, with 16 to 48 convoys in a cell. The manual's
-figures are of seed 47, which nothing was tuned on. The six SUMO sets were looked at throughout, so their figures are not held out. One false ID there moves the mean precision by 0.1 points, and
+figures are of seed 71, which nothing was tuned on. The six SUMO sets were looked at throughout, so their figures are not held out. One false ID there moves the mean precision by 0.1 points, and
 settings that are much alike differ by 0.4.
 
 The code is in [experiments/slow-trackers](experiments/slow-trackers/). `lab.rs` scores and tunes the options in `rule.rs`. `table.py` scores a real binary, on stories from `first-study/main.rs`.

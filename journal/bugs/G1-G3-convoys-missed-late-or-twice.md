@@ -19,11 +19,13 @@ Each set has about 1,600 true convoys, from seeds 61 to 64. None that was found 
 | 5% of fixes lost | 98.8/90.9 | 98.9/91.2 |
 | 1% of fixes off by about 80 m | 97.7/88.0 | 98.1/89.5 |
 
+On seed 71, which was not used in choosing, `scan` lost none either, and the wide columns went from 93.4/82.4 to 96.8/90.5. With trackers at 1 to 5 s, they went from 83% found to all.
+
 15 m found hardly more, and cost 0.2 points of SUMO's precision. Slack for the mean too found no more.
 
 **Test.** `noise_hides_no_column_with_gaps_of_50_m_from_frequent_trackers`, in `detect/tests/accuracy.rs`.
 
-**Cost.** About half a point more of [G5's](G4-G6-near-misses-are-reported.md) near misses.
+**Cost.** About half a point more of [G5's](G4-G6-near-misses-are-reported.md) near misses. Frequent trackers that are together for only 150 s were reported 2% of the time on seed 71, and not at all before.
 
 **What stays.** A member that is unheard for over 65 s has no segment, which hides the group for three minutes: `open_g1_*` and `open_g2_*`. After about two minutes it also loses its ID: `open_g3_*`.
 A truck that drove off for a minute and came back sends the same fixes as one that stayed, so no rule is right for both.

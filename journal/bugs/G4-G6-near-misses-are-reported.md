@@ -8,7 +8,7 @@ State: partly fixed
 
 **Cause.** Slack links them. Confirmation averaged offsets on the map, where a gap on a winding road points every way, and so shrinks.
 
-**Fix.** From cluster version 4, the mean offset along the road must be within reach too. Columns 80 m apart fell from 5.6% to 1.7%, and none of about 6,400 true convoys was lost. A reach of 64 m gave 1.0%, but lost two.
+**Fix.** From cluster version 4, the mean offset along the road must be within reach too. Columns 80 m apart fell from 5.6% to 1.7%, and none of about 6,400 true convoys was lost. A reach of 64 m gave 1.0%, but lost two. On seed 71, which was not used in choosing, `scan` went from 4.7% to 0.4%, and lost none. The other near misses are as they were.
 
 **Test.** `a_winding_road_makes_no_convoy_of_a_column_with_wide_gaps`, in `detect/tests/accuracy.rs`.
 
