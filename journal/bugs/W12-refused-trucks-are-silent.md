@@ -8,6 +8,6 @@ State: open
 
 **Cause.** Triage learns only that some fixes were refused, and which shards saved none.
 
-**Fix.** None has been tried. Whoever refuses a row would have to note its vehicle, and that would have to reach the ledger of inputs.
+**Fix.** None is possible for a request that is refused before it is read: its truck leaves the cluster with the same as a jammed one. For the rest none has been tried. Whoever refuses a row would have to note its vehicle, and that would have to reach the ledger of inputs.
 
 **Test.** `open_W12_a_refused_truck_is_not_silent_although_its_shard_saves_others`, in `triage/tests/corpus/silences.rs`.

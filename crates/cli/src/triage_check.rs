@@ -37,9 +37,7 @@ fn comparable(line: &str) -> Result<Value> {
 }
 
 fn get(client: &Client, runtime: &Runtime, path: &str) -> Result<Vec<u8>> {
-    runtime.block_on(async {
-        Ok(client.request(Method::GET, path, |it| it).await?.bytes().await?.into())
-    })
+    Ok(runtime.block_on(client.request_bytes(Method::GET, path, |it| it))?)
 }
 
 impl<'a> TriageCheck<'a> {

@@ -39,9 +39,11 @@ pub enum SilenceEnd {
     Unguarded,
     MayBeDark,
     Erased,
+    LeftZone,
 }
 
 impl SilenceEnd {
+    /// Published events are rendered anew at each read, so other words need another variant.
     pub fn words(self) -> &'static str {
         match self {
             Self::Reported => "it has reported again",
@@ -51,6 +53,7 @@ impl SilenceEnd {
             Self::Unguarded => "it is no longer guarded",
             Self::MayBeDark => "it may now be dark there for that long",
             Self::Erased => "its positions have been erased",
+            Self::LeftZone => "it has left that zone, or may now be there",
         }
     }
 }

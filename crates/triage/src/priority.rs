@@ -101,10 +101,12 @@ pub enum Reason {
     NewlyWatched,
     /// The cluster may be the cause of a silence. It earns no points.
     Refused,
-    Suspect,
+    /// Release 0.6.0's [`Self::Suspect`], whose published words stay.
+    Jumped,
     Breach(String),
     /// The breach of so many of a tracker's alarms.
     Alarms(String, u32),
+    Suspect,
 }
 
 impl fmt::Display for Reason {
@@ -116,6 +118,7 @@ impl fmt::Display for Reason {
             Self::Together { minutes } => write!(f, "together for {minutes} min"),
             Self::NewlyWatched => f.write_str("just raised"),
             Self::Refused => f.write_str("unheard: positions were refused"),
+            Self::Jumped => f.write_str("suspect: positions have jumped, as spoofed ones do"),
             Self::Suspect => {
                 f.write_str("suspect: positions have jumped or coincide, as spoofed ones do")
             }

@@ -135,6 +135,7 @@ fn reason_for(reason: &Reason, id: &IncidentId, watched: Option<Such>) -> Option
         | Reason::Together { .. }
         | Reason::EmptyRoad
         | Reason::Refused
+        | Reason::Jumped
         | Reason::Suspect => Some(reason.clone()),
         _ => None,
     }

@@ -177,7 +177,7 @@ impl State {
         guard.take_slice(&end, former_ms, &mut found);
 
         for id in entries.iter().filter(|it| !guard.visits.sustain(it.born)) {
-            self.end_breach(round, id, SilenceEnd::Kept(Rule::Entry), track.last());
+            self.end_breach(round, id, SilenceEnd::LeftZone, track.last());
         }
         found.kept.iter().for_each(|(rule, at)| self.clear(round, vehicle, *rule, at.as_ref()));
         guard.limited.retain(|it| round.patrol.is_told(vehicle, *it));

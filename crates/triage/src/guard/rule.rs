@@ -37,7 +37,7 @@ impl Rule {
             Self::Corridor => ["corridor", "it is no longer off its plan"],
             Self::Stop => ["stop", "it has driven on, or may now stand there"],
             Self::Exit => ["exit", "it is back in a secure zone, or may now leave it"],
-            Self::Entry => ["entry", "it has left that zone, or may now be there"],
+            Self::Entry => ["entry", "it is no longer in a forbidden zone"],
             Self::Dark => ["dark", "it has reported again"],
             Self::Frozen => ["frozen", "its position changes again"],
             Self::Leap => ["leap", "it is where it could have driven by now"],

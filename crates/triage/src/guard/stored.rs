@@ -71,6 +71,7 @@ impl From<FirstGuard> for Guard {
         let secured = Secured(old.secured_in.map(|zone| Stay { zone, place: None }));
         let mut guard = Self {
             unheard_since,
+            has_past: unheard_since.is_none(),
             contact,
             secured,
             trace,

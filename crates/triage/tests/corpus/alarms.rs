@@ -211,6 +211,25 @@ fn an_alarm_that_release_0_6_0_may_have_told_before_its_close_keeps_that_id() {
 }
 
 #[test]
+fn a_slow_trackers_leap_in_the_first_slice_after_the_upgrade_is_raised() {
+    let (settings, mut local) = (Settings::default(), upgraded([]));
+    let first_s = (settings.end_of(local.machine().slice()) - START_MS) / 1_000;
+    let fix =
+        |s| Fix::new(fix_at(s).time_ms, fix_at(if s < first_s { s } else { s + 2_000 }).point);
+    local.fixes = Default::default();
+    local.fixes.add(b"t", (first_s - 89..400).step_by(30).map(fix).map(|it| (it, it.time_ms)));
+    let rules = Arc::new(Watched(["t".into()].into(), Default::default(), Default::default()));
+    let mut entries = (0..9).flat_map(|_| local.take(settings, rules.clone(), &[]));
+    assert!(entries.any(|it| it.assessment.incident.subject.rule() == Some(Rule::Leap)));
+}
+
+#[test]
+fn an_end_that_release_0_6_0_has_published_keeps_its_words() {
+    let end = convoy_triage::SilenceEnd::Kept(Rule::Entry);
+    assert_eq!(end.words(), "it is no longer in a forbidden zone");
+}
+
+#[test]
 fn a_press_without_gps_just_after_one_that_release_0_6_0_has_told_is_raised() {
     assert_eq!(course(&run(&mut upgraded([(300, unplaced(104, "sos"))]), 3_000, true)), "+.");
 }
