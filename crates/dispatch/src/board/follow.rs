@@ -15,7 +15,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::query::Waiting;
-use super::{Board, RECENT_MS, backlog};
+use super::{Board, RECENT_MS, backlog, last_places};
 use crate::actions::{Action, pins};
 use crate::ledger::{self, Found};
 use crate::triage::{entries, urgent};
@@ -216,7 +216,17 @@ async fn keep_current(dispatch: &Arc<Dispatch>) -> Result<()> {
             read_places(dispatch).await?;
         }
     };
+    let of_the_silent = async {
+        let (mut beats, mut seen) = (dispatch.board.beat.subscribe(), None);
+        let located = |beat: &Option<Beat>| beat.as_ref().map(|it| it.located);
+        while let Ok(slice) = beats.wait_for(|it| located(it) > seen).await.map(|it| located(&it)) {
+            seen = slice;
+            last_places::read(dispatch).await?;
+        }
+        Ok(())
+    };
     tokio::select! {
+        result = of_the_silent => result,
         result = feed => result,
         result = records => result,
         result = places => result,

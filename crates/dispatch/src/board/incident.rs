@@ -99,6 +99,8 @@ pub struct Incident {
     pub muted: bool,
     /// Whether it was muted when it closed. It then stays so.
     pub closed_muted: bool,
+    /// Whether this board has learnt where it has gone since its last event.
+    pub(super) is_located: bool,
     pub state: State,
     pub assessment: Option<Arc<Assessment>>,
     /// The start of a route or pace episode.
@@ -143,6 +145,7 @@ impl Incident {
             ended: None,
             muted: false,
             closed_muted: false,
+            is_located: false,
             state: State::New,
             assessment: None,
             trip: None,

@@ -10,6 +10,7 @@ pub mod backlog;
 mod follow;
 mod forming;
 pub mod incident;
+mod last_places;
 pub mod query;
 pub mod raising;
 mod tenants;
@@ -470,7 +471,7 @@ impl Board {
         for (id, place) in ids.iter().zip(places) {
             if let Some(incident) = self.incidents.get_mut(id).filter(|it| it.may_move()) {
                 let Some(place) = *place else { continue };
-                incident.place = place;
+                (incident.place, incident.is_located) = (place, true);
                 if !incident.alarm.has_lapsed(&self.settings, self.published) {
                     incident.pass(&*self.rules, place, self.settings.close_of(self.published));
                 }

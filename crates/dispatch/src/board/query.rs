@@ -219,6 +219,8 @@ pub struct Detail {
     pub hour: convoy_service::Hour,
     #[serde(skip)]
     pub alarms: u32,
+    #[serde(skip)]
+    pub settings: convoy_core::Settings,
     /// The number of the action on it that is pinned.
     #[serde(skip)]
     pub pinned: Option<u64>,
@@ -397,6 +399,7 @@ impl Board {
             members: incident.vehicles.iter().take(MEMBERS_MAX).cloned().collect(),
             timeline: incident.timeline.iter().map(entry).collect(),
             abridged: incident.abridged,
+            settings: self.settings,
             actions: actions[actions.len().saturating_sub(ACTIONS_MAX)..].to_vec(),
             published,
             alarms: incident.alarms(),

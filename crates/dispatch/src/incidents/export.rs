@@ -6,10 +6,12 @@ use std::ops::Range;
 use convoy_core::time::rfc3339;
 use convoy_core::{Fix, Millis, Point};
 use convoy_service::WholeTracks;
+use jiff::Timestamp;
 use serde_json::{Value, json};
 
 use crate::board::incident::{Happening, Names};
 use crate::board::query::{Detail, TimelineEntry};
+use crate::input::stamp;
 use crate::triage::ranking::Ranking;
 
 pub struct Replay {
@@ -92,13 +94,29 @@ impl Replay {
         json!({ "type": "FeatureCollection", "features": features }).to_string().into_bytes()
     }
 
+    /// When the slice with this end told of it, as its page says. An alarm came since the close before,
+    /// and most likely at its own time.
+    fn time_of(&self, end: Timestamp) -> Timestamp {
+        let Detail { settings, alarms, summary, .. } = &self.detail;
+        if *alarms == 0 {
+            return end;
+        }
+        let close_ms = end.as_millisecond() + settings.lateness_ms;
+        summary.ranking.since.clamp(stamp(close_ms - settings.slice_ms), stamp(close_ms))
+    }
+
     /// An event in words.
     fn cause(&self, what: &Happening) -> String {
         let list = |Names { count, names }: &Names| match count - names.len() {
             0 => names.join(", "),
             more => format!("{} and {more} more", names.join(", ")),
         };
+        let is_alarm = |it: &TimelineEntry| matches!(it.what, Happening::Alarm { .. });
         match what {
+            // The explanation is that of the latest alarm.
+            Happening::Started { .. } if self.detail.timeline.iter().any(is_alarm) => {
+                "its tracker has sent a first alarm".into()
+            }
             Happening::Started { kind, size, from } => match &self.detail.summary.explanation {
                 Some(explanation) => explanation.clone(),
                 None if from.count > 0 => format!("{kind} of {size}, split from {}", list(from)),
@@ -121,7 +139,7 @@ impl Replay {
         let Ranking { priority, reasons, since, motion, .. } = &self.detail.summary.ranking;
         let mut facts = vec![
             ("since", since.to_string()),
-            ("raised", self.detail.summary.raised.to_string()),
+            ("raised", self.time_of(self.detail.summary.raised).to_string()),
             ("priority", priority.to_string()),
         ];
         facts.extend(reasons.iter().map(|it| ("reason", format!("{}: {}", it.points, it.text))));
@@ -137,7 +155,7 @@ impl Replay {
         let id = inert(&self.detail.summary.id);
         write(["incident", "record", "time", "vehicle", "lat", "lon", "what", "by", "note"]);
         for TimelineEntry { at, what } in &self.detail.timeline {
-            let (at, name) = (at.to_string(), word(json!(what)["type"].take()));
+            let (at, name) = (self.time_of(*at).to_string(), word(json!(what)["type"].take()));
             write([&id, "event", &at, "", "", "", &name, "", &inert(&self.cause(what))]);
             let Happening::Changed { joined, left, .. } = what else { continue };
             for (name, names) in [("joined", joined), ("left", left)] {

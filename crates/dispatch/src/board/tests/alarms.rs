@@ -63,3 +63,27 @@ fn each_alarm_between_two_closes_is_news_and_its_close_is_none() {
     board.expect(vec![told(359, 2), other]);
     assert_eq!(board.attention(), foreseen);
 }
+
+#[test]
+fn the_csv_dates_no_alarm_before_it_was_sent() {
+    let mut board = Board::under(Vec::new());
+    let sent_ms = |slice| Settings::default().close_of(slice) - 4_000;
+    for (slice, count, name) in [(359, 1, "tow"), (379, 2, "sos")] {
+        board.publish(slice, Vec::new());
+        board.expect(vec![Assessment {
+            silence: Some(Silence { last_fix_ms: sent_ms(slice), ended: None }),
+            reasons: vec![(Reason::Alarms(name.into(), count), 40)],
+            ..told(slice, count)
+        }]);
+    }
+    let id = told(359, 1).incident;
+    let detail = board.detail(&id, board.get(&id).unwrap(), &[]);
+    let whole = convoy_service::WholeTracks { tracks: Vec::new(), may_lack_late: false };
+    let replay =
+        crate::incidents::export::Replay { detail, window: 0..1, whole, normal_paths: Vec::new() };
+    let csv = String::from_utf8(replay.csv()).unwrap();
+    let of_sos =
+        Vec::from_iter(csv.lines().filter(|it| it.ends_with(",sos") || it.contains(",raised,")));
+    let sent = crate::input::stamp(sent_ms(379)).to_string();
+    assert!(of_sos.len() == 2 && of_sos.iter().all(|it| it.contains(&sent)), "{csv}");
+}
