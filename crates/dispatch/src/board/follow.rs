@@ -117,7 +117,7 @@ impl Shared {
     }
 
     /// Makes a change, and tells the consoles if it returns true.
-    async fn change(
+    pub(super) async fn change(
         &self,
         job: impl FnOnce(&mut Board, &mut Beat) -> bool + Send + 'static,
     ) -> Result<()> {
