@@ -90,7 +90,10 @@ fn open_l8_of_the_twins_of_a_logs_only_copy_only_one_commits() {
         cluster.split(&[0], &[1]);
         cluster.start_on_copy(0, 1).await;
         cluster.acquaint(&[1]);
-        assert!(!(cluster.commits(&[0]).await && cluster.commits(&[1]).await), "L8: both commit");
+        assert!(cluster.commits(&[0]).await);
+        let twin = cluster.replica(1);
+        let commit = timeout(ms(1_000), twin.propose(vec![0xff; 8].into())).await;
+        assert!(!matches!(commit, Ok(Ok(_))), "L8: both commit");
     });
 }
 
