@@ -14,6 +14,7 @@ use std::time::Duration;
 use convoy_service::stream::{BEAT, NodeState, Schedule};
 use tokio::time::Instant;
 
+use super::overtaking::{Overtaker, Slowest};
 use super::pool::{Calendar, Cause};
 use super::queue::Rows;
 
@@ -38,6 +39,12 @@ pub struct Frame {
     bytes_ahead: Option<usize>,
     /// [`Connection::carried_bytes`] when it was sent.
     carried_before: usize,
+}
+
+/// A request whose rows have gone elsewhere. It runs on, to show whether its node was only slow.
+struct Straggler {
+    number: u64,
+    sent_at: Instant,
 }
 
 impl Frame {
@@ -71,10 +78,14 @@ pub struct Connection {
     confirmed: u64,
     /// What has been confirmed on a stream. With POSTs, an equal share of what has been answered.
     pub carried_bytes: usize,
-    unconfirmed_bytes: usize,
+    pub unconfirmed_bytes: usize,
     window_bytes: usize,
     /// How long the latest confirmation took.
     transit: Duration,
+    pub slowest: Slowest,
+    /// When the newest frame that has been confirmed was sent.
+    passed_at: Instant,
+    straggler: Option<Straggler>,
 }
 
 impl Connection {
@@ -94,6 +105,9 @@ impl Connection {
             unconfirmed_bytes: 0,
             window_bytes: WINDOW_BYTES_MIN,
             transit: Duration::ZERO,
+            slowest: Slowest::default(),
+            passed_at: heard.0,
+            straggler: None,
         }
     }
 
@@ -168,37 +182,118 @@ impl Connection {
     }
 
     /// The node has taken so many frames. `round_trip` is the least that any frame to its URL took.
-    pub fn confirm_all(&mut self, count: u64, round_trip: &mut Duration, now: Instant) {
-        while self.confirmed < count.min(self.sent) {
-            self.confirm(self.confirmed, round_trip, now);
-            self.confirmed += 1;
-        }
+    pub fn confirm_all(
+        &mut self,
+        count: u64,
+        round_trip: &mut Duration,
+        now: Instant,
+    ) -> Option<Overtaker> {
+        let numbers = self.confirmed..count.clamp(self.confirmed, self.sent);
+        self.confirmed = numbers.end;
+        numbers.filter_map(|it| self.confirm(it, round_trip, now)).max_by_key(|it| it.bytes)
     }
 
-    pub fn confirm(&mut self, number: u64, round_trip: &mut Duration, now: Instant) {
+    pub fn confirm(
+        &mut self,
+        number: u64,
+        round_trip: &mut Duration,
+        now: Instant,
+    ) -> Option<Overtaker> {
         let is_stream = !self.posts();
-        let Some(frame) = self.frames.get_mut(&number) else { return };
+        let frame = self.frames.get_mut(&number)?;
         self.progress_at = now;
-        let Some(bytes_ahead) = frame.bytes_ahead.take() else { return };
-        self.unconfirmed_bytes -= frame.bytes();
-        self.carried_bytes += frame.bytes() * usize::from(is_stream);
-        self.transit = now - frame.sent_at;
-        *round_trip = self.transit.min(*round_trip);
-        let aim = *round_trip + self.queue_time.unwrap_or_default();
-        // Requests can pass each other, so these may be fewer than the bytes that were ahead of it.
-        let carried = (self.carried_bytes - frame.carried_before) as f64;
-        let shown =
-            ((carried * aim.div_duration_f64(self.transit)) as usize).min(GROWTH_MAX * bytes_ahead);
-        // A quick frame shows what the link carries at least, and a slow one what it carries at most.
+        let bytes_ahead = frame.bytes_ahead.take()?;
+        let (sent_at, bytes) = (frame.sent_at, frame.bytes());
+        self.unconfirmed_bytes -= bytes;
+        self.passed_at = self.passed_at.max(sent_at);
+        self.slowest.note(now - sent_at, now);
+        if !frame.rows.is_empty() {
+            self.carried_bytes += bytes * usize::from(is_stream);
+            self.transit = now - sent_at;
+            *round_trip = self.transit.min(*round_trip);
+            // Requests can pass each other, so these may be fewer than the bytes that were ahead of it.
+            let carried = self.carried_bytes - frame.carried_before;
+            self.size_window(carried, bytes_ahead, *round_trip);
+        }
+        Some(Overtaker { sent_at, bytes, took: now - sent_at })
+    }
+
+    /// A quick frame shows what the link carries at least, and a slow one what it carries at most.
+    fn size_window(&mut self, carried: usize, bytes_ahead: usize, round_trip: Duration) {
+        let aim = round_trip + self.queue_time.unwrap_or_default();
+        let shown = ((carried as f64 * aim.div_duration_f64(self.transit)) as usize)
+            .min(GROWTH_MAX * bytes_ahead);
         let least = if self.transit <= aim { self.window_bytes } else { WINDOW_BYTES_MIN };
         self.window_bytes = shown.max(least);
     }
 
-    /// The node has not taken a frame, and gets nothing for a while.
-    pub fn turned_away(&mut self, number: u64, until: Instant) -> Option<Frame> {
+    /// The frames without a confirmation that set out over `lead` before another, oldest first.
+    pub fn overtaken(
+        &self,
+        by: Overtaker,
+        lead: Duration,
+        drain: Duration,
+    ) -> impl Iterator<Item = u64> {
+        let older = self.frames.iter().take_while(move |(_, it)| it.sent_at + lead < by.sent_at);
+        older.filter_map(move |(&number, it)| {
+            let handicap = by.handicap(it.bytes(), drain);
+            (it.bytes_ahead.is_some() && it.sent_at + lead + handicap < by.sent_at)
+                .then_some(number)
+        })
+    }
+
+    /// Whether a later frame of this connection has been confirmed, as happens only to requests.
+    pub fn has_passed(&self, number: u64) -> bool {
+        self.frames.get(&number).is_some_and(|it| it.sent_at < self.passed_at)
+    }
+
+    /// Whether some rows have waited for `lead`, and no empty request has just been sent.
+    pub fn needs_pacer(&self, lead: Duration, now: Instant) -> bool {
+        let pacers = Vec::from_iter(self.frames.values().filter(|it| it.rows.is_empty()));
+        let pause = (BEAT / 2).saturating_mul(2_u32.saturating_pow(pacers.len() as u32));
+        self.posts()
+            && now >= self.rests_until
+            && pacers.last().is_none_or(|it| now - it.sent_at >= pause)
+            && self.frames.values().any(|it| !it.rows.is_empty() && it.sent_at + lead < now)
+    }
+
+    fn remove(&mut self, number: u64) -> Option<Frame> {
         let frame = self.frames.remove(&number)?;
         self.unconfirmed_bytes -= frame.bytes_ahead.map_or(0, |_| frame.bytes());
-        (self.window_bytes, self.rests_until) = (WINDOW_BYTES_MIN, until);
+        Some(frame)
+    }
+
+    /// Gives up a request. Also returns whether it is to run on.
+    pub fn give_up(&mut self, number: u64, now: Instant) -> Option<(Frame, bool)> {
+        let frame = self.remove(number)?;
+        let runs_on = !frame.rows.is_empty()
+            && self.straggler.as_ref().is_none_or(|it| now - it.sent_at > POST_QUEUE_TIME);
+        if runs_on {
+            self.straggler = Some(Straggler { number, sent_at: frame.sent_at });
+        }
+        Some((frame, runs_on))
+    }
+
+    /// Takes the end of a request, if that is one which was given up.
+    pub fn ends_given_up(&mut self, number: u64, now: Instant) -> bool {
+        if let Some(straggler) = self.straggler.take_if(|it| it.number == number) {
+            self.note_end(straggler.sent_at, now);
+        }
+        self.posts() && number < self.sent && !self.frames.contains_key(&number)
+    }
+
+    /// What takes longer than a node may has run out of time, which shows no node at work.
+    fn note_end(&mut self, sent_at: Instant, now: Instant) {
+        if now - sent_at <= POST_QUEUE_TIME {
+            self.slowest.note(now - sent_at, now);
+        }
+    }
+
+    /// The node has not taken a frame, and gets nothing for a while.
+    pub fn turned_away(&mut self, number: u64, rest: Duration, now: Instant) -> Option<Frame> {
+        let frame = self.remove(number)?;
+        self.note_end(frame.sent_at, now);
+        (self.window_bytes, self.rests_until) = (WINDOW_BYTES_MIN, now + rest);
         Some(frame)
     }
 }

@@ -5,6 +5,7 @@
 
 mod connection;
 mod outbox;
+mod overtaking;
 mod pool;
 mod queue;
 mod rivals;
@@ -39,8 +40,8 @@ pub struct SendOptions {
     #[arg(long, value_enum, value_name = "FORMAT", default_value_t = Self::default().body)]
     pub body: BodyFormat,
     /// Send each batch in a POST, as other programs do, and not over a stream
-    // It loads a node as third parties' senders do. It is off because a silent node then holds a
-    // batch for 10 s. Turn it on to measure POST. See journal/one-sender.md.
+    // It loads a node as third parties' senders do. It is off because a silent node is then
+    // harder to avoid. Turn it on to measure POST. See journal/one-sender.md.
     #[arg(long)]
     pub post: bool,
     /// The most fixes in one batch
@@ -66,6 +67,8 @@ impl Default for SendOptions {
 /// The outbox's end of one connection.
 pub struct Line {
     pub frames: mpsc::UnboundedReceiver<Arc<Rows>>,
+    /// The numbers of the frames whose requests are to end.
+    pub cancelled: mpsc::UnboundedReceiver<u64>,
     pub report: Box<dyn Fn(Event) + Send + Sync>,
 }
 
@@ -218,13 +221,15 @@ async fn run(shared: Arc<Shared>, transport: impl Transport, mut observe: impl F
                 Action::Open { connection, node } => {
                     let ((outlet, frames), reports) = (mpsc::unbounded_channel(), reports.clone());
                     let report = move |event| _ = reports.send((connection, event));
-                    let line = Line { frames, report: Box::new(report.clone()) };
+                    let (cancel, cancelled) = mpsc::unbounded_channel();
+                    let line = Line { frames, cancelled, report: Box::new(report.clone()) };
                     let ended = transport.dial(node, shared.options, line);
                     let task = tokio::spawn(async move { report(Event::Closed(ended.await)) });
-                    lines.insert(connection, (outlet, AbortOnDropHandle::new(task)));
+                    lines.insert(connection, (outlet, cancel, AbortOnDropHandle::new(task)));
                 }
                 // If the connection has ended, that event is on its way.
                 Action::Send { connection, rows } => _ = lines[&connection].0.send(rows),
+                Action::Cancel { connection, frame } => _ = lines[&connection].1.send(frame),
                 Action::Close { connection } => _ = lines.remove(&connection),
                 Action::Answered(receipt) => {
                     observe(receipt);

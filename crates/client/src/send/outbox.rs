@@ -4,6 +4,9 @@
 //! limit of its own. Instead each node is heard several times a second, and a connection is dead once
 //! it has been silent while others were heard. If all are silent, the link may be at fault, and a
 //! repeat would gain nothing. Then only new connections are tried, which carry no rows until they open.
+//!
+//! A node behind a narrow link is still heard, and without a stream none is. So rows also go again once
+//! their frame is [overtaken](super::overtaking). If no later request is at hand, an empty one is the *pacer*.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +16,7 @@ use convoy_service::stream::{Answer, BEAT, NodeState, Notice, Refused};
 use tokio::time::Instant;
 
 use super::connection::{Connection, Frame, Standing};
+use super::overtaking::{CONNECTION_LEAD, Overtaker, Pace, REQUEST_LEAD};
 use super::pool::{Pool, Taker};
 use super::queue::{Room, Rows};
 use super::rivals::Rivals;
@@ -55,6 +59,11 @@ pub enum Action {
     Send {
         connection: u64,
         rows: Arc<Rows>,
+    },
+    /// Ends the request for a frame.
+    Cancel {
+        connection: u64,
+        frame: u64,
     },
     Close {
         connection: u64,
@@ -112,6 +121,11 @@ pub struct Outbox {
     rivals: Rivals,
     /// Frames under way whose rows were never refused.
     new_frames: usize,
+    /// How often pacers have been sent.
+    pacings: usize,
+    pace: Pace,
+    /// The latest rows were all answered `retry`, so that stuck ones would gain nothing by a repeat.
+    is_refused: bool,
     actions: Vec<Action>,
     /// The memory of the rows that are not settled.
     pub(super) weight: usize,
@@ -136,6 +150,9 @@ impl Outbox {
             pool: Pool::default(),
             rivals: Rivals::default(),
             new_frames: 0,
+            pacings: 0,
+            pace: Pace::default(),
+            is_refused: false,
             actions: Vec::new(),
             weight: 0,
             progress_at: now,
@@ -200,14 +217,17 @@ impl Outbox {
         // A pause of this process counts for one beat, so it makes no node look silent.
         self.heard = (now, self.heard.1 + BEAT.min(now - self.heard.0));
         connection.heard = self.heard;
+        let (node, mut overtaker) = (connection.node, None);
         match notice {
             None => {}
+            Some(Notice::Answer(Answer { frame, .. }) | Notice::TurnedAway { frame, .. })
+                if connection.ends_given_up(frame, now) => {}
             Some(Notice::State(state)) => connection.told(state, now),
             Some(Notice::Received(count)) => {
-                connection.confirm_all(count, &mut url.round_trip, now)
+                overtaker = connection.confirm_all(count, &mut url.round_trip, now);
             }
             Some(Notice::Answer(answer)) => {
-                connection.confirm(answer.frame, &mut url.round_trip, now);
+                overtaker = connection.confirm(answer.frame, &mut url.round_trip, now);
                 self.settle(id, answer, now);
             }
             Some(Notice::TurnedAway { error: cause, retry_after_ms: None, .. }) => {
@@ -215,11 +235,73 @@ impl Outbox {
                 self.close(id, Some(error), now);
             }
             Some(Notice::TurnedAway { frame, error, retry_after_ms: Some(rest_ms) }) => {
-                let until = now + Duration::from_millis(rest_ms.into());
+                let rest = Duration::from_millis(rest_ms.into());
                 self.tally.retry_cause = Some(format!("{}: {error}", url.text));
-                if let Some(frame) = connection.turned_away(frame, until) {
+                if let Some(frame) = connection.turned_away(frame, rest, now) {
                     self.take_back(frame, now);
                 }
+            }
+        }
+        if let Some(by) = overtaker {
+            self.pace.note(by);
+            let drain = self.drain();
+            let lags = |it: &Connection| it.overtaken(by, REQUEST_LEAD, drain).next().is_some();
+            let laggards = self.connections.iter().filter(|(_, it)| !self.is_refused && lags(it));
+            for id in Vec::from_iter(laggards.map(|(&id, _)| id)) {
+                self.rescue(id, (node, by), drain, now);
+            }
+        }
+    }
+
+    fn drain(&self) -> Duration {
+        self.pace.drain(self.connections.values().map(|it| it.unconfirmed_bytes).sum())
+    }
+
+    fn slowest_beside(&self, id: u64, now: Instant) -> Duration {
+        let others = self.connections.iter().filter(|(other, _)| **other != id);
+        others.map(|(_, it)| it.slowest.at(now)).max().unwrap_or_default()
+    }
+
+    /// Takes back a connection's overtaken rows. If its URL answers others, that is a balancer's, and
+    /// only those requests are at fault.
+    fn rescue(&mut self, id: u64, (node, by): (usize, Overtaker), drain: Duration, now: Instant) {
+        let (slowest, connection) = (self.slowest_beside(id, now), &self.connections[&id]);
+        let is_alone = |number: &u64| {
+            connection.posts() && (connection.node == node || connection.has_passed(*number))
+        };
+        if !connection.overtaken(by, CONNECTION_LEAD + slowest, drain).all(|it| is_alone(&it)) {
+            let url = &self.urls[connection.node].text;
+            let error = ClientError::unanswered(url, "it is far slower than the others");
+            return self.close(id, Some(error), now);
+        }
+        let stuck = Vec::from_iter(
+            connection.overtaken(by, REQUEST_LEAD + slowest, drain).filter(is_alone),
+        );
+        for number in stuck {
+            let given_up = self.connections.get_mut(&id).and_then(|it| it.give_up(number, now));
+            let (frame, runs_on) = given_up.expect("it was just seen");
+            self.take_back(frame, now);
+            self.actions
+                .extend((!runs_on).then_some(Action::Cancel { connection: id, frame: number }));
+        }
+    }
+
+    /// One and two by turns, or a balancer that goes round could give each repeat to the same node.
+    fn send_pacers(&mut self, now: Instant) {
+        let laggards = self
+            .connections
+            .iter()
+            .filter(|(_, it)| !self.is_refused && it.needs_pacer(REQUEST_LEAD, now));
+        for id in Vec::from_iter(laggards.map(|(&id, _)| id)) {
+            let lead = REQUEST_LEAD + self.slowest_beside(id, now) + self.drain();
+            let connection = self.connections.get_mut(&id).expect("it was just seen");
+            if connection.needs_pacer(lead, now) {
+                for rows in vec![Arc::<Rows>::default(); 1 + self.pacings % 2] {
+                    connection.send(rows.clone(), None, now);
+                    self.new_frames += 1;
+                    self.actions.push(Action::Send { connection: id, rows });
+                }
+                self.pacings += 1;
             }
         }
     }
@@ -248,13 +330,16 @@ impl Outbox {
             }
         }
         let settled = frame.rows.len() - again.len();
+        if !frame.rows.is_empty() {
+            self.is_refused = settled == 0;
+        }
         if settled > 0 {
             self.progress_at = now;
         }
         self.tally.waiting -= settled as u64;
         self.weight -= frame.rows.weight() - again.weight();
         self.end(&frame, settled, now);
-        self.actions.push(Action::Answered(receipt));
+        self.actions.extend((!receipt.rows.is_empty()).then_some(Action::Answered(receipt)));
     }
 
     fn end(&mut self, frame: &Frame, settled: usize, now: Instant) {
@@ -268,7 +353,9 @@ impl Outbox {
     fn take_back(&mut self, frame: Frame, now: Instant) {
         self.end(&frame, 0, now);
         self.tally.retries += frame.rows.len() as u64;
-        self.pool.add(Arc::unwrap_or_clone(frame.rows));
+        if !frame.rows.is_empty() {
+            self.pool.add(Arc::unwrap_or_clone(frame.rows));
+        }
     }
 
     fn close(&mut self, id: u64, error: Option<ClientError>, now: Instant) {
@@ -352,6 +439,7 @@ impl Outbox {
                 self.actions.push(Action::Open { connection: self.dialled, node });
             }
         }
+        self.send_pacers(now);
     }
 
     /// What is to be done now. Call it after any other call.

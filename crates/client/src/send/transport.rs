@@ -1,5 +1,6 @@
 //! Carries frames over a WebSocket, or in POSTs where a proxy lets no WebSocket through.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use convoy_service::{Code, IngestAnswer, Refusal};
 use futures::future::BoxFuture;
 use futures::{FutureExt, SinkExt, StreamExt};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, header};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{interval, sleep};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::client::generate_key;
@@ -82,7 +83,7 @@ async fn stream(url: &str, response: Response, format: BodyFormat, line: Line) -
     let config = WebSocketConfig::default().read_buffer_size(8 << 10);
     let (mut outlet, mut inlet) =
         WebSocketStream::from_raw_socket(socket, Role::Client, Some(config)).await.split();
-    let Line { mut frames, report } = line;
+    let Line { mut frames, report, .. } = line;
     let write = async {
         while let Some(rows) = frames.recv().await {
             if outlet.send(body::encode(format, rows.fixes()).into()).await.is_err() {
@@ -120,6 +121,7 @@ async fn stream(url: &str, response: Response, format: BodyFormat, line: Line) -
 /// are made up. A node that tells its state can also be asked to answer `per_row`.
 async fn post_each(client: &Client, format: BodyFormat, per_row: bool, mut line: Line) -> Ended {
     let (mut requests, mut sent, mut beats) = (JoinSet::new(), 0, interval(BEAT));
+    let mut handles = BTreeMap::<u64, AbortHandle>::new();
     let ask_state = || async {
         sleep(STATE_EVERY).await;
         let build = |request: RequestBuilder| request.timeout(POST_TIME_MAX);
@@ -128,19 +130,28 @@ async fn post_each(client: &Client, format: BodyFormat, per_row: bool, mut line:
     let mut state = Box::pin(ask_state());
     loop {
         let notice = tokio::select! {
-            Some(rows) = line.frames.recv() => {
-                requests.spawn(post(client.clone(), (format, per_row), sent, rows));
-                sent += 1;
-                continue;
-            }
-            Some(notice) = requests.join_next() => notice.expect("a request does not panic")?,
-            _ = beats.tick() => Notice::Received(0),
-            told = &mut state => {
-                state.set(ask_state());
-                let Ok(Some(told)) = told else { continue };
-                Notice::State(told)
-            }
-        };
+                    Some(rows) = line.frames.recv() => {
+                        let request = post(client.clone(), (format, per_row), sent, rows);
+        handles.retain(|_, it| !it.is_finished());
+        handles.insert(sent, requests.spawn(request));
+                        sent += 1;
+                        continue;
+                    }
+                    Some(frame) = line.cancelled.recv() => {
+                        handles.remove(&frame).inspect(AbortHandle::abort);
+                        continue;
+                    }
+                    Some(notice) = requests.join_next() => match notice {
+                        Err(error) if error.is_cancelled() => continue,
+                        notice => notice.expect("a request does not panic")?,
+                    },
+                    _ = beats.tick() => Notice::Received(0),
+                    told = &mut state => {
+                        state.set(ask_state());
+                        let Ok(Some(told)) = told else { continue };
+                        Notice::State(told)
+                    }
+                };
         (line.report)(Event::Notice(notice));
     }
 }

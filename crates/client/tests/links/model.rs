@@ -38,6 +38,8 @@ pub struct Story {
     /// Nothing crosses the link, in either direction.
     pub cut: Span,
     pub paused: fn(node: usize, at_s: f64) -> bool,
+    /// Its own link carries only so many bytes a second towards it. Its beats still come.
+    pub narrowed: fn(node: usize, at_s: f64) -> Option<f64>,
     /// It refuses connections, and its own break.
     pub dead: fn(node: usize, at_s: f64) -> bool,
     /// It says that it is not ready, and reaches no shard.
@@ -61,6 +63,7 @@ impl Default for Story {
             posts: false,
             cut: 0.0..0.0,
             paused: |_, _| false,
+            narrowed: |_, _| None,
             dead: |_, _| false,
             isolated: |_, _| false,
             misled: None,
@@ -77,7 +80,9 @@ pub struct Seen {
     pub stored: BTreeMap<(u32, Millis), (bool, f64)>,
     pub rows_carried: usize,
     pub dials: usize,
+    pub requests: usize,
     free_at_s: f64,
+    narrow_free_at_s: f64,
 }
 
 impl Seen {
@@ -169,6 +174,16 @@ impl World {
         }
     }
 
+    async fn cross_to(&self, node: usize, rows: &Rows) {
+        let Some(bytes_per_s) = (self.story.narrowed)(node, self.now_s()) else { return };
+        let at_s = {
+            let free_at_s = &mut self.seen.lock().narrow_free_at_s;
+            *free_at_s = free_at_s.max(self.now_s()) + rows.len() as f64 * ROW_BYTES / bytes_per_s;
+            *free_at_s
+        };
+        self.until_s(at_s).await;
+    }
+
     async fn way_back(&self, node: usize) {
         self.awake(node).await;
         self.until_s(self.after_cut(self.now_s()) + self.story.delay_s).await;
@@ -215,6 +230,7 @@ impl World {
     async fn post(&self, node: usize, frame: u64, rows: Arc<Rows>) -> Notice {
         let node = self.story.balancer.map_or(node, |choose| choose(node + frame as usize));
         self.seen.lock().rows_carried += rows.len();
+        self.seen.lock().requests += 1;
         let (world, bytes) = (self.clone(), rows.fixes().as_bytes().len() + 3 * HEADER_BYTES);
         let crossing = tokio::spawn(async move {
             for sent in (0..bytes).step_by(PACKET_BYTES) {
@@ -224,6 +240,7 @@ impl World {
         });
         let answered = async {
             crossing.await.unwrap();
+            self.cross_to(node, &rows).await;
             self.way_back(node).await;
             let answer = self.answer(node, frame, &rows).await;
             self.way_back(node).await;
@@ -234,7 +251,7 @@ impl World {
         timeout(POST_TIME_MAX, answered).await.unwrap_or(timed_out)
     }
 
-    async fn connect(self, node: usize, Line { mut frames, report }: Line) -> ClientError {
+    async fn connect(self, node: usize, Line { mut frames, report, .. }: Line) -> ClientError {
         for bytes in [HEADER_BYTES, HANDSHAKE_BYTES / 2, HANDSHAKE_BYTES / 2] {
             self.until_s(self.arrival_s(bytes)).await;
             self.way_back(node).await;
@@ -266,6 +283,7 @@ impl World {
                     world.seen.lock().rows_carried += rows.len();
                     work.push(async move {
                         world.until_s(arrival_s).await;
+                        world.cross_to(node, &rows).await;
                         world.awake(node).await;
                         let answered = async { say(world.answer(node, sent, &rows).await).await };
                         futures::join!(say(Notice::Received(sent + 1)), answered);
