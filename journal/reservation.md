@@ -44,7 +44,6 @@ One run each, on a shared machine at a load of 100 to 250.
 ## What is left
 
 - A fleet that is far too large still takes a node 4% past `memory`. The measured limit then refuses known vehicles too: the probe waited up to 6 s.
-- For two minutes after a failover, every token looks new. A large one then shares a flood's refusals.
 - If a flood's requests fill two nodes, a token that is alone on the third gateway is not light there.
 - The route model reserves nothing.
 - A [stuck shard](zones.md#a-stuck-shard) still keeps the others' overdue fixes in memory, so they stop at this limit and not at their disks'.

@@ -19,4 +19,8 @@ of their own, from cluster version 2, and neither end refuses them for memory. A
 **Second fix.** That still refused a token that sent more, and a light token's new vehicles. Leaders now [reserve memory by token](../reservation.md), and the ration is up to a quarter of what a gateway is offered. That entry lists what remains.
 The test is `a_flood_is_refused_before_memory_is_full_and_costs_another_token_nothing`.
 
+**Third fix.** A new leader had no ledger, so for two minutes it took a large steady token for a flood. Every 2 s, a leader now gives its fellows the accounts of each shard's 32 largest tokens, with its answer to `AskRoom`.
+That costs up to 4 kB a shard. `a_new_leader_tells_a_large_steady_token_from_a_flood` was seen to fail without it, at the first failover.
+The last 2 s are missing from the copy, so a token that only just fits can still be refused.
+
 **Script.** `tests/known-bugs/stress/K27-flood-starves-other-tokens.py` floods a node of 256 MiB with one token, beside 8,000 fixes a second of another. It now passes.

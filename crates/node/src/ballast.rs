@@ -17,6 +17,7 @@ use crate::health::disk_pressure;
 const NAME: &str = "ballast";
 const LOG_BYTES_MAX: u64 = 64 << 20;
 const EXTRA_BYTES: u64 = 4 << 20;
+pub const BYTES_MAX: u64 = LOG_BYTES_MAX + EXTRA_BYTES;
 const INTERVAL: Duration = Duration::from_secs(5);
 
 /// Comes before the node starts. The future keeps the file from then on.

@@ -55,6 +55,7 @@ impl Node {
         base.spawn(cluster::route_memory::watch(node.cluster.clone()));
         base.spawn(health::watch(base.clone(), move || histories.growth_bytes()));
         base.spawn(health::time_disk(base.clone()));
+        base.spawn(crate::base::withdrawal::run(base.clone()));
         base.spawn(founding::enter(node.cluster.clone()).then({
             let node = node.clone();
             async move |()| node.start_duties()

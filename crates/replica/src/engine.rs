@@ -105,12 +105,15 @@ impl Engine {
                 group.stand(now, is_reluctant);
             }
             group.review_rest(may_rest, is_rest_over, now);
-            let output = group.flush(synced, *syncs + 1, now);
+            let mut output = group.flush(synced, *syncs + 1, now);
             dues.extend(group.election_due(is_reluctant));
             replica.publish(&mut group, now);
             is_still &= group.is_still();
             drop(group);
             needs_sync |= output.needs_sync;
+            if replica.is_withdrawn() {
+                output.messages.clear();
+            }
             for (node, address, message) in output.messages {
                 let new = || (replica.clone(), address, Vec::new());
                 envelopes.entry(node).or_insert_with(new).2.push(message);

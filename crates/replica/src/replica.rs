@@ -115,6 +115,7 @@ pub struct Replica {
     applied: AtomicU64,
     /// Whether it is current but for its files, which can change between turns.
     has_caught_up: AtomicBool,
+    is_withdrawn: AtomicBool,
     was_applied: Notify,
     catching_up: Mutex<CatchingUp>,
     reconfiguring: tokio::sync::Mutex<()>,
@@ -150,6 +151,7 @@ impl Replica {
             states: watch::Sender::default(),
             applied: AtomicU64::new(0),
             has_caught_up: AtomicBool::new(false),
+            is_withdrawn: AtomicBool::new(false),
             was_applied: Notify::new(),
             catching_up: Mutex::default(),
             reconfiguring: tokio::sync::Mutex::default(),
@@ -346,6 +348,15 @@ impl Replica {
         wake.notify_one();
         let moved = states.wait_for(|now| now.term > term && now.leader.is_some());
         drop(timeout(2 * timing.silence, moved).await);
+    }
+
+    /// A withdrawn replica neither hears its group nor speaks to it, so it stores nothing more.
+    pub fn set_withdrawn(&self, is_withdrawn: bool) {
+        self.is_withdrawn.store(is_withdrawn, Ordering::Relaxed);
+    }
+
+    pub fn is_withdrawn(&self) -> bool {
+        self.is_withdrawn.load(Ordering::Relaxed)
     }
 
     pub fn state(&self) -> ReplicaState {

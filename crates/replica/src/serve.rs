@@ -69,7 +69,9 @@ impl Host {
         wire::unpack(&mut messages, lengths, body)?;
         let (now, is_shunned) = (Instant::now(), self.shunned.lock().contains(&from.1));
         for message in messages {
-            let Some(replica) = self.replica(message.group) else { continue };
+            let Some(replica) = self.replica(message.group).filter(|it| !it.is_withdrawn()) else {
+                continue;
+            };
             let mut group = replica.group.lock();
             if group.floor.is_none() {
                 replica.context.callers.note(from);
@@ -101,7 +103,8 @@ impl Host {
             }
             Request::Chunk(blob, offset) => answer(self.chunk(group, blob, offset).await?),
             request => {
-                let replica = self.replica(group).ok_or(Refusal::NotRunning)?;
+                let replica = self.replica(group).filter(|it| !it.is_withdrawn());
+                let replica = replica.ok_or(Refusal::NotRunning)?;
                 let work = replica.serve(from, request, body);
                 let answer = replica.context.stop.run_until_cancelled(work).await;
                 answer.unwrap_or(Err(Refusal::NotRunning))

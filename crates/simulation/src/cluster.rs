@@ -38,6 +38,8 @@ pub struct Server {
     /// Whether its next node takes the clock for right after a boot, as one on loopback does.
     pub trusts_clock_at_boot: AtomicBool,
     pub disk_nearly_full: Arc<AtomicBool>,
+    /// What its gauge shows otherwise.
+    pub disk_free_bytes: Arc<AtomicU64>,
     /// How long each piece of work waits for a processor.
     pub job_delay: Arc<Mutex<Duration>>,
     /// The store that its next node is given in place of the cluster's.
@@ -166,6 +168,7 @@ impl Cluster {
             kernel: Arc::default(),
             trusts_clock_at_boot: true.into(),
             disk_nearly_full: Arc::default(),
+            disk_free_bytes: Arc::new(AtomicU64::new(1 << 39)),
             job_delay: Arc::default(),
             other_store: Mutex::default(),
             lacks_store: false.into(),
@@ -259,6 +262,7 @@ impl Cluster {
         let (began, error_ms, full) =
             (self.began, server.clock_error_ms.clone(), server.disk_nearly_full.clone());
         let (job_delay, memory_bytes) = (server.job_delay.clone(), server.memory_bytes.clone());
+        let free_bytes = server.disk_free_bytes.clone();
         let compute = Compute::inline(move || *job_delay.lock());
         let env = Env {
             disk: disk.mount(),
@@ -267,7 +271,11 @@ impl Cluster {
             gauges: Arc::new(move || Gauges {
                 memory_bytes: memory_bytes.load(Relaxed),
                 disk_total_bytes: 1 << 40,
-                disk_free_bytes: if full.load(Relaxed) { (1 << 30) - 1 } else { 1 << 39 },
+                disk_free_bytes: if full.load(Relaxed) {
+                    (1 << 30) - 1
+                } else {
+                    free_bytes.load(Relaxed)
+                },
                 ..Gauges::default()
             }),
             compute: compute.clone(),

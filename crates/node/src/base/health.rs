@@ -52,6 +52,7 @@ pub struct Meters {
     /// 0 until it is known.
     pub published: AtomicI64,
     readings: Mutex<Readings>,
+    pub(super) floor: Mutex<super::withdrawal::Floor>,
     /// How long the last wait for the disk took, and when the present one began.
     disk_waits: Mutex<(Duration, Option<Instant>)>,
     /// When each copy was last seen to have a leader.
@@ -113,12 +114,19 @@ impl Rate {
     }
 }
 
+fn reserve(total: u64, usual: u64) -> u64 {
+    usual.min(total / 5)
+}
+
+pub(super) fn disk_reserve_bytes(disk: &Gauges) -> u64 {
+    reserve(disk.disk_total_bytes, DISK_RESERVE_BYTES)
+}
+
 pub(crate) fn disk_pressure(disk: &Gauges) -> Option<Pressure> {
-    let is_short = |free, total: u64, reserve: u64| free < reserve.min(total / 5);
-    if is_short(disk.disk_free_bytes, disk.disk_total_bytes, DISK_RESERVE_BYTES) {
+    if disk.disk_free_bytes < disk_reserve_bytes(disk) {
         return Some(Pressure::Disk);
     }
-    is_short(disk.disk_free_inodes, disk.disk_total_inodes, DISK_RESERVE_INODES)
+    (disk.disk_free_inodes < reserve(disk.disk_total_inodes, DISK_RESERVE_INODES))
         .then_some(Pressure::Inodes)
 }
 

@@ -16,6 +16,7 @@ mod rest;
 pub mod rpc;
 pub mod run;
 pub mod version;
+pub mod withdrawal;
 
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;

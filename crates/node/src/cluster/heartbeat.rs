@@ -43,6 +43,8 @@ pub struct Heartbeat {
     /// Whether it has work in hand that would go faster without ingest.
     is_busy: bool,
     is_slow: bool,
+    /// For a full disk.
+    pub has_withdrawn: bool,
     /// Whether one of its shards has recent fixes.
     has_fixes: bool,
     is_resting: bool,
@@ -214,6 +216,7 @@ fn compose(node: &ClusterNode, view: &View, postmark: Option<Postmark>) -> Heart
         memory_bytes_max: node.config.memory_bytes_max,
         is_busy: node.env.compute.is_busy() || node.has_backlog(),
         is_slow: node.peers.is_slow(),
+        has_withdrawn: node.has_withdrawn(),
         has_fixes,
         is_resting: node.is_resting(),
         copies,

@@ -58,6 +58,8 @@ impl ClusterNode {
         ];
         let lists = lists.into_iter().filter(|(_, groups)| !groups.is_empty());
         obstacles.extend(lists.map(|(what, groups)| format!("{what}: {}", groups.join(", "))));
+        let lacks_room = self.replicas().iter().any(|(_, it)| it.is_withdrawn());
+        obstacles.extend(lacks_room.then(|| crate::base::withdrawal::PROBLEM.into()));
         obstacles.extend(self.leaving.load(Relaxed).then(|| "shutting down".into()));
         obstacles
     }

@@ -99,7 +99,8 @@ fn review(
     }
     admit_nodes(&mut next, &reports);
     settle_groups(&mut next, &reports);
-    let up = reports.keys().copied().filter(|id| next.nodes.contains_key(id)).collect();
+    let serves = |id: &NodeId| next.nodes.contains_key(id) && !reports[id].has_withdrawn;
+    let up = reports.keys().copied().filter(serves).collect();
     let presence = tenure.absences.observe(&next, up, node.started.elapsed());
     let inputs = Some((next.version, presence.clone()));
     if inputs != tenure.at_rest || next != view.topology {

@@ -305,6 +305,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "N25")]
+    async fn open_n25_late_fixes_take_little_of_a_gateway_that_refuses_timely_ones() {
+        let (lane, mut rows) = (LateLane::new(1), 0);
+        for _ in 0..50 {
+            let turn = lane.take_turn(TRICKLE_ROWS, Duration::ZERO, || true).await;
+            sleep(Duration::from_millis(20)).await;
+            rows += TRICKLE_ROWS * usize::from(turn.is_some());
+        }
+        assert!(rows <= 10 * TRICKLE_ROWS, "N25: {rows} late rows passed in a second");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_body_of_any_size_gets_its_turn_and_then_has_the_lane_to_itself() {
         let lane = LateLane::new(1);
         let huge = lane.take_turn(1_000_000, Duration::ZERO, || false).await;

@@ -34,7 +34,7 @@ const ASK_EVERY: Duration = Duration::from_secs(2);
 pub struct Rooms {
     /// Each one's last answer to [`AskRoom`]. That of one which is down holds until it returns.
     of_fellows: Mutex<BTreeMap<Address, usize>>,
-    /// For the shards that this node has led.
+    /// By shard. A follower has what it last heard from the leader.
     ledgers: Mutex<BTreeMap<usize, Ledger>>,
 }
 
@@ -42,11 +42,21 @@ pub struct Rooms {
 #[derive(Serialize, Deserialize)]
 pub struct AskRoom;
 
-impl Call for AskRoom {
-    type Reply = usize;
+#[derive(Serialize, Deserialize)]
+pub struct Room {
+    vehicles: usize,
+    /// Of the shards that it leads.
+    ledgers: BTreeMap<usize, Ledger>,
+}
 
-    async fn serve(self, node: &Arc<IngestNode>, _: Bytes) -> Result<usize> {
-        Ok(node.room_a_shard())
+impl Call for AskRoom {
+    type Reply = Room;
+
+    async fn serve(self, node: &Arc<IngestNode>, _: Bytes) -> Result<Room> {
+        let largest = |shard| Some((shard, node.rooms.ledgers.lock().get(&shard)?.largest()));
+        let shards = Vec::from_iter(node.rooms.ledgers.lock().keys().copied());
+        let ledgers = shards.into_iter().filter(|it| node.leads(*it)).filter_map(largest).collect();
+        Ok(Room { vehicles: node.room_a_shard(), ledgers })
     }
 }
 
@@ -59,7 +69,10 @@ pub async fn ask_fellows(node: Arc<IngestNode>) {
             rooms.lock().retain(|address, _| fellows.contains(address));
             let ask = async |address: Address| {
                 let room = timeout(ASK_EVERY, node.call(&address, &AskRoom, Bytes::new())).await;
-                Some((address, room.ok()?.ok()?))
+                let Room { vehicles, mut ledgers } = room.ok()?.ok()?;
+                ledgers.retain(|&shard, _| node.shards.copy(shard).is_ok() && !node.leads(shard));
+                node.rooms.ledgers.lock().extend(ledgers);
+                Some((address, vehicles))
             };
             let answers = join_all(fellows.into_iter().map(ask)).await;
             rooms.lock().extend(answers.into_iter().flatten());
@@ -69,6 +82,10 @@ pub async fn ask_fellows(node: Arc<IngestNode>) {
 }
 
 impl IngestNode {
+    fn leads(&self, shard: usize) -> bool {
+        self.shards.copy(shard).is_ok_and(|copy| copy.replica.state().leading)
+    }
+
     /// A shard without a range takes no room.
     fn active_copies(&self) -> usize {
         self.shards.copies().iter().filter(|it| it.machine.progress.borrow().has_ranges).count()

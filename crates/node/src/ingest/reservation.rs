@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use convoy_core::{Millis, Settings, Slice};
 use convoy_detect::Shard;
+use serde::{Deserialize, Serialize};
 
 use super::queue::TokenHash;
 
@@ -35,6 +36,8 @@ pub fn room_beside_ids(room: usize, long_id_bytes: usize) -> usize {
 const PACE_SPAN_MS: f64 = 3_000.0;
 /// Its new vehicles are summed over about this long.
 const NEWCOMERS_SPAN_MS: f64 = 30_000.0;
+/// How many accounts a follower learns. Any other token has so small a share that it fits as a new one.
+const ACCOUNTS_PASSED_ON: usize = 32;
 
 /// What a shard holds, and how many vehicles it has room for.
 #[derive(Clone, Copy)]
@@ -62,7 +65,7 @@ impl Fill {
 }
 
 /// A sum that fades.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Fading {
     sum: f64,
     at_ms: Millis,
@@ -76,7 +79,7 @@ impl Fading {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Account {
     /// Whether or not they were taken.
     offered: Fading,
@@ -98,7 +101,7 @@ impl Account {
 }
 
 /// What each token has lately sent to one shard.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger(BTreeMap<TokenHash, Account>);
 
 /// For how many slices a shard holds a fix.
@@ -148,6 +151,14 @@ impl Ledger {
             *count = count.saturating_sub(fixes);
         }
         takes
+    }
+
+    /// What the next leader needs, or it would take a large steady token for a flood.
+    pub fn largest(&self) -> Self {
+        let mut accounts = Vec::from_iter(&self.0);
+        accounts.sort_by_cached_key(|(_, it)| it.taken.iter().map(|it| it.1).sum::<usize>());
+        let largest = accounts.into_iter().rev().take(ACCOUNTS_PASSED_ON);
+        Self(largest.map(|(token, account)| (*token, account.clone())).collect())
     }
 
     /// Forgets the tokens whose fixes have all expired.

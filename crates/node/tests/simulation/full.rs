@@ -1,5 +1,8 @@
 //! A fleet that is larger than the nodes can detect in time, or hold.
 
+mod busy;
+mod disk;
+
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -170,6 +173,31 @@ fn a_flood_is_refused_before_memory_is_full_and_costs_another_token_nothing() {
             sleep(seconds(0.2)).await;
         }
         assert!((70_000..95_000).contains(&saved), "{saved} of the flood's fixes were taken");
+    });
+}
+
+/// K27.
+#[test]
+fn a_new_leader_tells_a_large_steady_token_from_a_flood() {
+    run_all(0..1, async |seed| {
+        let (cluster, mut refused) = (Cluster::found_with_a_small_node(seed, 2_400_000).await, 0);
+        for second in 0..150 {
+            match second {
+                125 => cluster.kill(1),
+                130 => cluster.start(1).await,
+                140 => cluster.kill(2),
+                _ => {}
+            }
+            for _ in 0..if second < 110 { 0 } else { 12 } {
+                let verdicts = report_with(&cluster, "flood", 3_000..4_000).await;
+                sleep(seconds(0.002)).await;
+                refused += usize::from(second < 125 && verdicts.contains(&Verdict::Retry));
+            }
+            let verdicts = report_with(&cluster, "fleet", 0..850).await;
+            assert!(verdicts == [Verdict::Saved; 850], "it was refused after {second} s");
+            sleep(seconds(1.0)).await;
+        }
+        assert!(refused > 0, "the flood has not filled the shards");
     });
 }
 

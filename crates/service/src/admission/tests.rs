@@ -59,6 +59,31 @@ impl Model {
         })
     }
 
+    async fn save(&self, fixes: usize) {
+        let done = {
+            let mut shard = self.shard.lock();
+            let work = Duration::from_secs(fixes as u64) / shard.fixes_per_s as u32;
+            shard.free_at = shard.free_at.max(Instant::now()) + work;
+            shard.free_at
+        };
+        sleep_until(done + ROUND_TRIP).await;
+    }
+
+    /// Sends a request until it is saved, and says whether that was before the close of its fixes.
+    async fn insist(self: Arc<Self>, mut gateway: usize, close: Instant) -> bool {
+        while Instant::now() < close {
+            gateway = (gateway + 1) % GATEWAYS;
+            if let Ok(ticket) = self.gateways[gateway].admit(Source::default(), REQUEST_FIXES).await
+                && ticket.take_turn(REQUEST_FIXES, close - Instant::now()).await.is_ok()
+            {
+                self.save(REQUEST_FIXES).await;
+                return Instant::now() < close;
+            }
+            sleep(SECOND).await;
+        }
+        false
+    }
+
     async fn request(self: Arc<Self>, sender: Sender, gateway: usize) {
         let (admission, fixes) = (&self.gateways[gateway], sender.request_fixes);
         let gives_up = Instant::now() + sender.timeout;
@@ -70,13 +95,8 @@ impl Model {
             Ok(Err(_)) => return self.seen.lock().refused_read += fixes,
             Err(_) => return admission.note_hang_up(),
         }
-        let (sent, done) = (Instant::now(), {
-            let mut shard = self.shard.lock();
-            let work = Duration::from_secs(fixes as u64) / shard.fixes_per_s as u32;
-            shard.free_at = shard.free_at.max(Instant::now()) + work;
-            shard.free_at
-        });
-        sleep_until(done + ROUND_TRIP).await;
+        let sent = Instant::now();
+        self.save(fixes).await;
         if Instant::now() > gives_up {
             return admission.note_hang_up();
         }
@@ -299,4 +319,23 @@ async fn a_token_is_light_by_the_fixes_that_it_sends_and_not_by_the_guess_at_the
     assert_eq!(offer_while_full(&admission, flood, 60).await, (60, 0));
     offer_while_full(&admission, trackers, 90).await;
     assert_eq!(offer_while_full(&admission, trackers, 30).await, (600, 600));
+}
+
+/// 32 s of a load that takes half the shard come in 4 s, newest first. In the order of their closes, all would fit.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "K22")]
+async fn open_k22_a_backlog_for_which_the_shard_has_time_makes_no_fix_late() {
+    let (model, mut requests) = (Model::new(400_000), tokio::task::JoinSet::new());
+    model.offer(200_000, 5).await;
+    let began = Instant::now();
+    for tick in 0..400 {
+        let fresh = [Instant::now() + 50 * SECOND; 20];
+        let backlog = [began + (4 - tick / 10 % 4) * 12 * SECOND; 160];
+        for close in fresh.into_iter().chain(backlog.into_iter().filter(|_| tick < 40)) {
+            requests.spawn(model.clone().insist(requests.len(), close));
+        }
+        sleep(SECOND / 10).await;
+    }
+    let late = requests.join_all().await.into_iter().filter(|is_in_time| !is_in_time).count();
+    assert_eq!(late, 0, "K22: so many requests were late");
 }

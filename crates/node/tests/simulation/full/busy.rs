@@ -1,0 +1,56 @@
+//! Nodes that have more work than they can do in time.
+
+use convoy_core::{Fix, FixBatch, Point, Verdict};
+use convoy_service::Service;
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+use crate::runner::run_all;
+use crate::seconds;
+use crate::traffic::Clients;
+
+/// Sends so many fixes a second, whatever the answers. Returns how many were saved.
+async fn flood(cluster: &Cluster, fixes_per_s: i32, span_s: i32) -> usize {
+    let mut requests = tokio::task::JoinSet::new();
+    for node in cluster.nodes().into_iter().cycle().take(10 * span_s as usize) {
+        let mut batch = FixBatch::default();
+        for row in 0..fixes_per_s / 10 {
+            let point = Point { lat_e7: 50_000 * (row / 100), lon_e7: 100_000_000 };
+            let fix = Fix::new(cluster.now_ms() - i64::from(row % 100), point);
+            batch.push(format!("flood{}", row / 100).as_bytes(), &fix).unwrap();
+        }
+        requests.spawn(async move { node.ingest("", batch).await.verdicts });
+        sleep(seconds(0.1)).await;
+    }
+    requests.join_all().await.into_iter().flatten().filter(|it| *it == Verdict::Saved).count()
+}
+
+/// Batches stay in a shard's queue after their gateways have given up, and a seal waits behind them too.
+#[test]
+#[should_panic(expected = "F221")]
+fn open_f221_a_flood_of_slow_shards_leaves_no_queue_for_a_seal_to_wait_behind() {
+    let saved = run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        cluster.servers.iter().for_each(|it| *it.job_delay.lock() = seconds(0.25));
+        (flood(&cluster, 100_000, 8).await, flood(&cluster, 100_000, 8).await)
+    });
+    let (at_first, later) = saved[0];
+    assert!(at_first < 400_000, "it is no overload");
+    assert!(later > at_first / 2, "F221: {at_first} fixes were saved at first, and then {later}");
+}
+
+/// Every reading of a clock then takes too long to count.
+#[test]
+#[should_panic(expected = "K45")]
+fn open_k45_slices_close_although_no_answer_is_ever_prompt() {
+    let published = run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let clients = Clients::start(&cluster, seed);
+        cluster.net.set_delay(seconds(0.26)..=seconds(0.26));
+        sleep(seconds(30.0)).await;
+        let before = clients.record.lock().seen_ms.len();
+        sleep(seconds(30.0)).await;
+        clients.record.lock().seen_ms.len() - before
+    });
+    assert!(published[0] > 0, "K45: no slice was published in 30 s");
+}
