@@ -29,7 +29,7 @@ Alerts are no later. Recovery takes about 3 s longer, which may be F51's cost. E
 **Cause.** Inferred, not traced: the three nodes' one core was shared with other programs. In both runs over 10 s, the late slice closed just after a node had come back, and the coordinator logged a stage that took too long.
 That is the [known fault](../../docs/guarantees.md#known-fault) of cores that are not the node's own. [Two causes](refusals-starve-on-a-slow-core.md#winning-the-alerts-back) were later found and removed.
 
-**Expected failure.** None, since it takes a busy machine and shows only now and then. `convoy-faults run swamped --timed` fails when it does.
+**Expected failure.** `open_f221_a_flood_of_slow_shards_leaves_no_queue_for_a_seal_to_wait_behind` shows one cause. The late alerts themselves show only now and then, in `convoy-faults run swamped --timed`.
 
 ## Slices queued behind the flood
 
@@ -62,3 +62,16 @@ A lead: when a published slice's commit fails, the whole slice is run again, and
 `a_checkpoint_takes_no_thread_that_a_slice_needs` was not run without the fix. Only the scenarios cover the priorities.
 
 **Cost.** One more thread for each core. Acknowledgements now share the processors equally with a slice. That was not measured at the full load.
+
+## The patch, taken apart
+
+Its parts for floods were run without the slack and the change to `net`. Each run had three cores for its nodes and its load, while builds used the others.
+The figures are the slowest alert and the slowest recovery, in seconds, for seeds 1 and 2. Their limits are 10 and 30.
+
+| build | `swamped`: alert | recovery | `burst`: alert | recovery |
+|---|---|---|---|---|
+| unchanged | 6.7, 7.0 | 4.3, 4.7 | 7.0, 4.3 | 4.2, 14.6 |
+| threads for filing, and no niceness | **15.9**, 6.2 | **39.7**, 5.9 | 3.3, 4.2 | 8.7, 9.0 |
+| and the bounded intake | 5.3, 5.6 | 22.7, 19.2 | 2.0 | 13.1 |
+
+With seed 3, the last gave 5.9 and 5.6 in `swamped`. So alerts gain a second or two there, and recovery loses most of its margin. Nothing was kept.

@@ -59,5 +59,5 @@ Two earlier pairs, whose totals we did not keep, lost hundreds of thousands on b
 
 **Left to try.** That patch together with a last look.
 
-**Expected failure.** `tests/known-bugs/stress/K22-backlog-makes-fixes-late.py` puts 800,000 vehicles on three nodes that share one core. On a quiet machine 4,701 timely fixes ended as `late`, and none
+**Expected failure.** `open_k22_a_backlog_for_which_the_shard_has_time_makes_no_fix_late` shows the lottery, in the model of ten gateways. `tests/known-bugs/stress/K22-backlog-makes-fixes-late.py` puts 800,000 vehicles on three nodes that share one core. On a quiet machine 4,701 timely fixes ended as `late`, and none
 without the outage. With 333,000 vehicles only one did. So it depends on the core's speed, and it does not show the starving of single batches.
