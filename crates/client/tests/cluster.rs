@@ -57,7 +57,7 @@ impl Nodes {
         Notice::Answer(Answer::new(frame, answer, |index| shards[index]))
     }
 
-    async fn connect(self, index: usize, Line { mut frames, report }: Line) -> ClientError {
+    async fn connect(self, index: usize, Line { mut frames, report, .. }: Line) -> ClientError {
         let Some(node) = self.cluster.node(index) else {
             return ClientError::unanswered("a node", "connection refused");
         };
