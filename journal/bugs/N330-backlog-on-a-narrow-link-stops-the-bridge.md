@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A fetch asks a broker for 2 MiB at most. `krafka` has no limit on silence in place of one on the whole answer.
 
-**Test.** `tests/known-bugs/bridge/fixed/N330-*.py`, the tester's script, which failed without the fix.
+**Test.** `tests/known-bugs/bridge/fixed/N330-*.py`, the tester's script, which failed without the fix. At first it failed with the fix too, since its stand-in broker ignored a request's `max_bytes`. That now keeps to it, as Kafka does (KIP-74).
 
 **Cost.** More round trips in a backlog. A link still needs about 4 Mbit/s for each broker, since two readers share it.

@@ -249,7 +249,7 @@ class Kafka:
         return A(S(topic) + A(one(topic, *it) for it in parts) for topic, parts in asked) + P("i", 0)
 
     async def api1(self, i, version, r):  # Fetch, without sessions
-        wait_ms = r("iiiibii")[1]
+        _, wait_ms, _, total_max, *_ = r("iiiibii")
         asked, end, found = r.topics(lambda: r("iiqqi")), time.time() + wait_ms / 1000, []
 
         def one(topic, number, epoch, offset, _, bytes_max):
@@ -260,11 +260,12 @@ class Kafka:
                 return P("ihqqqiii", number, error, -1, -1, -1, 0, -1, 0)
             data, size = [], 0
             for at in range(bisect.bisect_right(it.ends, offset), len(it.batches)):
-                if data and size + len(it.batches[at]) > bytes_max:
+                # As in Kafka, only an answer's first batch may pass the limits.
+                if (data or found) and size + len(it.batches[at]) > min(bytes_max, total_max - sum(found)):
                     break
                 data.append(it.batches[at])
                 size += len(data[-1])
-            found.extend(data[:1])
+            found.extend(map(len, data))
             return P("ihqqqii", number, 0, it.end, it.end, it.start, 0, -1) + B(b"".join(data))
 
         while True:
