@@ -75,3 +75,4 @@ The figures are the slowest alert and the slowest recovery, in seconds, for seed
 | and the bounded intake | 5.3, 5.6 | 22.7, 19.2 | 2.0 | 13.1 |
 
 With seed 3, the last gave 5.9 and 5.6 in `swamped`. So alerts gain a second or two there, and recovery loses most of its margin. Nothing was kept.
+The bounded intake alone, on a later build and a busier machine, gave alerts after **14.1 and 22.9 s** in `swamped`. No run without it was made beside those.
