@@ -34,7 +34,7 @@ use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
 pub use assessment::{Assessment, Bygone, Concern, Entry, Ruling, Silence, SilenceEnd};
 pub use case::RENEW_SLICES;
 pub use guard::LOOK_BACK_MS;
-pub use guard::plan::{Corridor, Plan, Plans};
+pub use guard::plan::{Corridor, IN_DOUBT_MS, Plan, Plans, TagPlans};
 pub use guard::rule::Rule;
 pub use guard::tail::followers_named;
 pub use incident::{IncidentId, IncidentKind, Subject, change_members, is_end};
@@ -64,6 +64,10 @@ pub trait Rules: Send + Sync {
     }
 
     fn plans(&self) -> std::sync::Arc<Plans> {
+        Default::default()
+    }
+
+    fn tag_plans(&self) -> std::sync::Arc<TagPlans> {
         Default::default()
     }
 

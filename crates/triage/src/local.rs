@@ -61,6 +61,9 @@ impl Local {
             let next_ms = self.fixes.next_arrival_ms(settings.close_of(slice - 1));
             let empty =
                 next_ms.map_or(Slice::MAX, |it| settings.closed_at(it)).min(events.slice - 1);
+            // A tag that changes in the last of them bears on the fixes to come.
+            let empty =
+                empty - crate::slices(&settings, crate::IN_DOUBT_MS + settings.lateness_ms) - 1;
             if empty >= slice && self.machine().is_idle(&settings) {
                 self.machine().skip_to(&settings, empty, Default::default());
                 continue;

@@ -19,7 +19,7 @@ use crate::silence::OPEN_MS_MAX;
 use crate::standing::{SETTLED_MS, Stand};
 use crate::state::{Changes, Seed, State, walk};
 use crate::{
-    Assessment, Entry, IncidentId, IncidentKind, Intake, Life, Rules, Subject, Visit,
+    Assessment, Entry, IncidentId, IncidentKind, Intake, Life, Plans, Rules, Subject, Visit,
     change_members, is_end,
 };
 
@@ -267,22 +267,40 @@ impl Machine {
         self.roster = roster;
     }
 
+    /// Those of some vehicles that the next slice will guard if the rules stay, each with its plans.
+    pub fn will_guard<'a>(
+        &self,
+        settings: &Settings,
+        rules: &dyn Rules,
+        vehicles: impl Iterator<Item = &'a Vehicle>,
+    ) -> Plans {
+        Patrol::foresee(settings, self.slice() + 1, rules, vehicles)
+    }
+
     /// Whether one of these alarms is likely to raise an alert, if it is sent now.
-    pub fn heeds(&self, vehicle: &Vehicle, alarms: Alarms, now_ms: Millis) -> bool {
-        self.state.heeds(vehicle, alarms, now_ms)
+    pub fn heeds(
+        &self,
+        guarded: &Plans,
+        vehicle: &Vehicle,
+        alarms: Alarms,
+        now_ms: Millis,
+    ) -> bool {
+        self.state.heeds(guarded, vehicle, alarms, now_ms)
     }
 
     /// The alerts for some alarms that have arrived since the last close. The next slice raises
     /// each of them under the same ID, whatever else arrives or changes. `tracks` place those that
-    /// have no position.
+    /// have no position. `guarded` is from [`Self::will_guard`].
     pub fn foresee(
         &self,
         settings: Settings,
         rules: Arc<dyn Rules>,
+        guarded: Plans,
         alarms: &Arrivals,
         tracks: &Tracks,
     ) -> Vec<Assessment> {
         let mut round = Round::new(self.slice() + 1, settings, rules, Intake::Open);
+        round.patrol.vehicles = guarded;
         self.state.raise_alarms(&mut round, alarms, tracks);
         let cases = std::mem::take(&mut round.cases).into_values();
         let entries = cases
@@ -296,7 +314,8 @@ impl Machine {
         state.head.slice += 1;
         let (slice, mut watched) = (state.head.slice, rules.watched());
         watched.sort();
-        let mut patrol = Patrol::new(&settings, slice, &*rules, &watched);
+        let plans = state.follow_tags(&settings, &*rules);
+        let mut patrol = Patrol::new(&settings, slice, plans, &watched);
         let mut plans = walk(&patrol.vehicles);
         patrol.released =
             state.guards.keys().filter(move |it| plans(it).is_none()).cloned().collect();

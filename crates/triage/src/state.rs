@@ -14,6 +14,7 @@ use crate::guard::Guard;
 use crate::guard::alarms::AlarmLog;
 use crate::guard::calls::{Calls, Standing};
 use crate::guard::stored::FirstGuard;
+use crate::guard::tenures::Tenure;
 use crate::places::{Square, Usage};
 use crate::silence::Watch;
 use crate::standing::Stand;
@@ -130,6 +131,9 @@ pub struct State {
     pub former_tenants: Table<GroupId, BTreeSet<String>>,
     /// The last slice that release 0.6.0 took.
     pub former_slice: Option<Slice>,
+    pub tenures: Table<Vehicle, Vec<Tenure>>,
+    /// The tags that plans named in the last slice.
+    pub planned_tags: Table<String, ()>,
     /// Those of the last slice. They are not saved.
     pub visits: Vec<Visit>,
 }
@@ -150,6 +154,8 @@ pub struct Changes {
     alarm_logs: Rows<Vehicle, AlarmLog>,
     guards: Rows<Vehicle, Guard>,
     former_tenants: Rows<GroupId, BTreeSet<String>>,
+    tenures: Rows<Vehicle, Vec<Tenure>>,
+    planned_tags: Rows<String, ()>,
     /// Release 0.6.0 saved none, so its own is the head's.
     former_slice: Option<Option<Slice>>,
 }
@@ -161,6 +167,8 @@ impl State {
             former_slice: Some(self.former_slice),
             alerts: self.alerts.save(is_whole),
             former_tenants: self.former_tenants.save(is_whole),
+            tenures: self.tenures.save(is_whole),
+            planned_tags: self.planned_tags.save(is_whole),
             stands: self.stands.save(is_whole),
             watches: self.watches.save(is_whole),
             first_guards: Vec::new(),
@@ -186,11 +194,15 @@ impl State {
             first_guards,
             former_tenants,
             former_slice,
+            tenures,
+            planned_tags,
         } = changes;
         self.former_slice = former_slice.unwrap_or(Some(head.slice));
         self.head = head;
         self.alerts.load(alerts);
         self.former_tenants.load(former_tenants);
+        self.tenures.load(tenures);
+        self.planned_tags.load(planned_tags);
         self.stands.load(stands);
         self.watches.load(watches);
         let first = first_guards.into_iter();

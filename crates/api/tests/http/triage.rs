@@ -118,6 +118,33 @@ async fn a_silence_is_raised_once_whenever_the_coordinator_changes() {
 }
 
 #[tokio::test]
+async fn slices_that_are_held_up_are_judged_by_the_tags_at_their_close() {
+    let (node, expected) = with_truck().await;
+    node.drive("van", 0..=2);
+    node.drive("other", 0..20);
+    node.step_to(1).await;
+    node.fake.script.lock().elapsed_ms += 100_000;
+    node.watch("truck", false).await;
+    node.watch("van", true).await;
+    (0..10).for_each(|_| node.fake.publish(Vec::new()));
+    until(|| node.triaged() == Some(FIRST + 11)).await;
+    assert_eq!(node.silences().await, expected);
+}
+
+#[tokio::test]
+async fn a_watch_that_wrong_clocks_have_stamped_does_not_wait_for_their_time() {
+    let node = Node::open().await;
+    node.drive("truck", 0..=3);
+    node.watch("other", true).await;
+    node.step_to(1).await;
+    node.fake.script.lock().stamp_lead_ms = 86_400_000;
+    node.watch("truck", true).await;
+    node.fake.script.lock().stamp_lead_ms = 0;
+    node.step_to(10).await;
+    assert_eq!(node.silences().await, [format!("silent-{}-truck", FIRST + 9)]);
+}
+
+#[tokio::test]
 async fn a_new_coordinator_raises_silences_although_the_old_meetings_cannot_be_read() {
     let (node, expected) = with_truck().await;
     node.step(vec![started(FIRST, "a", Kind::Convoy)]).await;

@@ -199,6 +199,10 @@ impl Shard {
             return;
         }
         assert!(next <= self.idle_until(), "slice {} is not idle", self.idle_until());
+        self.pass_to(next);
+    }
+
+    fn pass_to(&mut self, next: Slice) {
         while self.next < next {
             let stop = self.coming.front().map_or(next, |(change, _)| change.from_slice.min(next));
             // After one duration, nothing is left in the history to roll out.
@@ -211,7 +215,7 @@ impl Shard {
         self.shrink(&Judgements::default());
     }
 
-    /// Makes the slices before `next` idle, for a shard that has missed their outcomes. It forgets its
+    /// Passes over the slices before `next`, for a shard that has missed their outcomes. It forgets its
     /// vehicles' clusters and groups, and keeps their fixes.
     pub fn forget_until(&mut self, next: Slice) {
         self.seal(next - 1);
@@ -220,11 +224,7 @@ impl Shard {
         self.forget_groups();
         self.forming.clear();
         self.jumped.clear();
-        let missed = self.arrivals.extract_if(..next, |_, _| true);
-        if let Some(latest_ms) = missed.map(|(_, latest_ms)| latest_ms).max() {
-            let kept_ms = self.arrivals.entry(next).or_insert(latest_ms);
-            *kept_ms = latest_ms.max(*kept_ms);
-        }
+        self.pass_to(next);
     }
 
     /// Forgets its groups, and keeps their clusters. If all shards do so, and nominate all their candidates,

@@ -44,3 +44,25 @@ impl Shard {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::{FixBatch, Point, Settings};
+
+    use super::*;
+
+    #[test]
+    fn a_shard_that_misses_slices_still_knows_in_which_it_saved_fixes() {
+        let settings = Settings::default();
+        let (mut shard, mut batch) = (Shard::new(settings, 0, 1, 100), FixBatch::default());
+        let now_ms = settings.close_of(100) - 1;
+        batch.push(b"truck", &Fix::new(now_ms, Point::from_degrees(1.0, 1.0))).unwrap();
+        shard.ingest(&batch, now_ms, |_, _, _| {});
+        for next in 101..105 {
+            shard.forget_until(next);
+            assert_eq!(Vec::from_iter((99..110).filter(|it| shard.has_saved_for(*it))), [100]);
+            shard.seal(next);
+            assert_eq!((shard.next(), shard.idle()), (next, false));
+        }
+    }
+}

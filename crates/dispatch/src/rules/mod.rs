@@ -227,7 +227,11 @@ impl convoy_triage::Rules for Rules {
     }
 
     fn plans(&self) -> Arc<convoy_triage::Plans> {
-        self.plans.by_vehicle(&self.tags)
+        self.plans.given(&self.tags).0
+    }
+
+    fn tag_plans(&self) -> Arc<convoy_triage::TagPlans> {
+        self.plans.given(&self.tags).1
     }
 
     fn words(&self, vehicle: &str) -> [&str; 2] {

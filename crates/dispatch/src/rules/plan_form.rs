@@ -29,7 +29,7 @@ pub struct PlanForm {
     #[schema(value_type = Vec<String>)]
     vehicles: Vec<Vehicle>,
     tag: Option<Tag>,
-    /// By default, now.
+    /// By default now, or as before if the same vehicles keep the same corridor.
     #[schema(value_type = Option<String>)]
     pub from: Option<Timestamp>,
     /// By default, it never ends.
@@ -134,6 +134,7 @@ impl TryFrom<PlanForm> for Assignment {
             alarms,
             is_team: tag.is_none(),
             is_tenants: false,
+            tag: None,
         };
         Ok(Self {
             vehicles,
@@ -143,6 +144,7 @@ impl TryFrom<PlanForm> for Assignment {
             author: Author::Service,
             replaced: Vec::new(),
             is_deleted: false,
+            replaced_ms: None,
         })
     }
 }

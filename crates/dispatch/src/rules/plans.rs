@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use convoy_api::{Allowed, ApiError, Change, ErrorBody, JsonBody, Params, Tenant, scope};
 use convoy_core::{Millis, Vehicle};
 use convoy_service::{RecordChange, ServiceError};
-use convoy_triage::{Plan, Plans};
+use convoy_triage::{Plan, Plans, TagPlans};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -42,6 +42,8 @@ pub struct Assignment {
     pub replaced: Vec<Replaced>,
     /// If so, only those hold, and nobody sees it.
     pub is_deleted: bool,
+    /// When it took another's place. It holds for no earlier fix, whatever its span says.
+    pub replaced_ms: Option<Millis>,
 }
 
 fn zones_of(plan: &Plan) -> impl Iterator<Item = &String> {
@@ -82,8 +84,11 @@ pub struct Assignments {
     /// The zones that replaced and deleted plans name.
     pub former_zones: BTreeSet<String>,
     /// It takes a pass over all tags, so it is kept for as long as those are.
-    by_vehicle: Mutex<(Weak<Tags>, Arc<Plans>)>,
+    given: Mutex<(Weak<Tags>, Given)>,
 }
+
+/// The plans by vehicle and by tag.
+type Given = (Arc<Plans>, Arc<TagPlans>);
 
 impl Assignments {
     pub fn new(all: BTreeMap<String, Assignment>) -> Arc<Self> {
@@ -97,17 +102,19 @@ impl Assignments {
         self.by_name.iter().chain(&self.deleted)
     }
 
-    pub fn by_vehicle(&self, tags: &Arc<Tags>) -> Arc<Plans> {
-        let mut kept = self.by_vehicle.lock();
+    pub fn given(&self, tags: &Arc<Tags>) -> Given {
+        let mut kept = self.given.lock();
         if kept.0.as_ptr() != Arc::as_ptr(tags) {
             let (mut plans, mut of_tags) = (Plans::new(), Vec::new());
             let replaced = self.stored().flat_map(|it| &it.1.replaced);
             let current =
-                self.by_name.values().map(|it| (&it.vehicles, &it.tag, &it.plan, it.author));
-            for (vehicles, tag, plan, author) in
-                current.chain(replaced.map(|it| (&it.vehicles, &it.tag, &it.plan, it.author)))
+                self.by_name.values().map(|it| (&it.vehicles, &it.tag, it.in_effect(), it.author));
+            for (vehicles, tag, plan, author) in current
+                .chain(replaced.map(|it| (&it.vehicles, &it.tag, it.plan.clone(), it.author)))
             {
-                let plan = Arc::new(Plan { is_tenants: author == Author::Tenant, ..plan.clone() });
+                let (is_tenants, name) =
+                    (author == Author::Tenant, tag.as_ref().map(Tag::to_string));
+                let plan = Arc::new(Plan { is_tenants, tag: name, ..plan });
                 vehicles
                     .iter()
                     .for_each(|it| plans.entry(it.clone()).or_default().push(plan.clone()));
@@ -118,7 +125,11 @@ impl Assignments {
                     plans.entry(vehicle.clone()).or_default().push(plan.clone());
                 }
             }
-            *kept = (Arc::downgrade(tags), Arc::new(plans));
+            let mut by_tag = TagPlans::new();
+            for (tag, plan) in of_tags {
+                by_tag.entry(tag.to_string()).or_default().push(plan);
+            }
+            *kept = (Arc::downgrade(tags), (Arc::new(plans), Arc::new(by_tag)));
         }
         kept.1.clone()
     }
@@ -248,9 +259,12 @@ pub(super) fn saving(
         let removals = swept.into_iter().map(|name| store::remove(key(name)));
         let removals = removals.chain(sweeping(rules, name, judged_ms)).take(SWEPT_MAX);
         let old = rules.plans.by_name.get(name).or(rules.plans.deleted.get(name));
-        let replaced = old.map(|it| it.rest(judged_ms, now_ms.min(new.plan.span_ms.start)));
-        let mut new = Assignment { replaced: replaced.unwrap_or_default(), ..new.clone() };
-        rules.plans.by_name.get(name).inspect(|old| new.succeed(old));
+        let replaced = old.map(|it| it.rest(judged_ms, now_ms)).unwrap_or_default();
+        let mut new = Assignment { replaced, replaced_ms: old.map(|_| now_ms), ..new.clone() };
+        if let Some(old) = rules.plans.by_name.get(name) {
+            new.succeed(old);
+            new.keep_start(old, now_ms);
+        }
         return Ok(removals.chain([store::put(key(name), &new)]).collect());
     };
     Err(ServiceError::Rejected(refusal))

@@ -4,7 +4,7 @@
 //! end. The new plan will not do for them either: a new route begins where the vehicle is now.
 
 use convoy_core::{Alarms, Millis, Vehicle};
-use convoy_triage::Plan;
+use convoy_triage::{IN_DOUBT_MS, Plan};
 use serde::{Deserialize, Serialize};
 
 use super::plans::Assignment;
@@ -13,8 +13,6 @@ use crate::tags::Tag;
 
 /// Past this many, the oldest that is kept stands for those before it.
 const REPLACED_MAX: usize = 4;
-/// Whether a zone was crossed can hang on the next three fixes.
-const IN_DOUBT_MS: Millis = 120_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Replaced {
@@ -25,6 +23,24 @@ pub struct Replaced {
 }
 
 impl Assignment {
+    /// Its plan, without the time that belongs to those before it.
+    pub fn in_effect(&self) -> Plan {
+        let start_ms = self.plan.span_ms.start.max(self.replaced_ms.unwrap_or(Millis::MIN));
+        Plan { span_ms: start_ms..self.plan.span_ms.end, ..self.plan.clone() }
+    }
+
+    /// A corridor that goes on without a break keeps its start, by which an alert's page knows it.
+    pub fn keep_start(&mut self, old: &Self, now_ms: Millis) {
+        if self.plan.corridor.is_some()
+            && (&self.plan.corridor, &self.vehicles, &self.tag)
+                == (&old.plan.corridor, &old.vehicles, &old.tag)
+            && self.plan.span_ms.start == now_ms
+            && old.plan.span_ms.contains(&now_ms)
+        {
+            self.plan.span_ms.start = old.plan.span_ms.start;
+        }
+    }
+
     pub fn deleted(&self, judged_ms: Millis, now_ms: Millis) -> Self {
         let (vehicles, tag, note, plan) = Default::default();
         let replaced = self.rest(judged_ms, now_ms);
@@ -38,12 +54,12 @@ impl Assignment {
 
     /// What is left of it when it ends early, if all fixes before `judged_ms` have their rules.
     pub fn rest(&self, judged_ms: Millis, end_ms: Millis) -> Vec<Replaced> {
-        let Self { vehicles, tag, plan, author, mut replaced, .. } = self.clone();
+        let Self { vehicles, tag, author, mut replaced, .. } = self.clone();
         // Alarms count when they arrive, whatever their time.
         replaced.push(Replaced {
             vehicles,
             tag,
-            plan: Plan { alarms: Alarms::NONE, ..plan },
+            plan: Plan { alarms: Alarms::NONE, ..self.in_effect() },
             author,
         });
         replaced.retain_mut(|Replaced { plan: Plan { span_ms, .. }, .. }| {
@@ -72,6 +88,7 @@ mod tests {
     use super::super::{Rules, plans, zones};
     use super::*;
     use crate::input::stamp;
+    use crate::tags::Tags;
 
     /// Changes to the rules, at the close of a slice.
     type Edit<'a> = (i64, &'a dyn Fn(&Rules, i64) -> Vec<RecordChange>);
@@ -81,11 +98,13 @@ mod tests {
     }
 
     fn save_as(name: &str, mut plan: Value) -> impl Fn(&Rules, i64) -> Vec<RecordChange> {
-        plan["vehicles"] = json!(["truck"]);
+        if plan["tag"].is_null() {
+            plan["vehicles"] = json!(["truck"]);
+        }
         move |rules, slice| {
             let (settings, mut form) = (Settings::default(), PlanForm::deserialize(&plan).unwrap());
             let (judged_ms, now_ms) = (settings.start_of(slice), settings.close_of(slice) - 1);
-            form.from = Some(stamp(now_ms));
+            form.from.get_or_insert(stamp(now_ms));
             plans::saving(rules, name, &form.try_into().unwrap(), judged_ms, now_ms).unwrap()
         }
     }
@@ -196,6 +215,54 @@ mod tests {
         let rules = after(&rules, delete(&rules, 5));
         assert_eq!((rules.plans.by_name.len(), rules.records.len()), (0, 1));
         assert_eq!(Vec::from_iter(after(&rules, day(&rules, 30)).records.keys()), ["plan/day"]);
+    }
+
+    /// Two plans, the slice at whose close the second takes over, and what is owed.
+    fn handovers() -> [([Value; 2], i64, &'static str); 4] {
+        let along =
+            |lons: [f64; 2]| json!({"route": route(lons.map(|it| [it, 0.0])), "width_m": 200});
+        let secured = || json!({"secure_zones": ["yard"]});
+        [
+            ([along([1.0, 1.052]), along([1.051, 2.0])], 30, ""),
+            ([secured(), json!({})], 9, "exit /exit"),
+            ([json!({}), json!({"forbidden_zones": ["yard"]})], 9, ""),
+            ([secured(), secured()], 20, "exit"),
+        ]
+    }
+
+    #[test]
+    fn an_edit_that_keeps_the_start_does_not_hold_for_the_fixes_from_before_it() {
+        for (mut plans, slice, owed) in handovers() {
+            plans.iter_mut().for_each(|it| it["from"] = json!(stamp(0)));
+            let [old, new] = plans.map(save);
+            assert_eq!(breaches(&[(0, &old), (slice, &new)]), owed);
+            assert_eq!(breaches(&[(0, &old), (slice, &new), (slice + 1, &new)]), owed);
+        }
+    }
+
+    #[test]
+    fn a_tags_plan_holds_for_the_fixes_from_while_the_truck_had_that_tag() {
+        let [wire, sand] = ["wire", "sand"].map(|cargo| {
+            let tags = Tags::from_csv(&format!("vehicle,cargo\ntruck,{cargo}\n"));
+            move |rules: &Rules, _| Vec::from_iter(tags.changes_since(&rules.tags))
+        });
+        for ([mut old, mut new], slice, owed) in handovers() {
+            (old["tag"], new["tag"]) = (json!("cargo:wire"), json!("cargo:sand"));
+            let (old, new) = (save_as("old", old), save_as("new", new));
+            assert_eq!(breaches(&[(0, &old), (0, &new), (0, &wire), (slice, &sand)]), owed);
+        }
+    }
+
+    #[test]
+    fn only_a_corridor_that_is_saved_unchanged_keeps_its_start() {
+        let along = |lon| save(json!({"route": route([[1.0, 0.0], [lon, 0.0]])}));
+        let mut rules = Rules::default();
+        for (slice, lon, since) in [(0, 2.0, 0), (10, 2.0, 0), (20, 3.0, 20)] {
+            rules =
+                rules.changed(along(lon)(&rules, slice).into_iter().map(|it| (it.key, it.value)));
+            let start_ms = rules.plans.by_name["run"].plan.span_ms.start;
+            assert_eq!(start_ms, Settings::default().close_of(since) - 1);
+        }
     }
 
     #[test]

@@ -1,6 +1,6 @@
-//! The tags, plans and weights that held when a slice was published, for triage that is behind.
+//! The tags, plans and weights that held when a slice closed, for triage that is behind.
 //!
-//! A change that is made while published slices wait for triage first pins the record as it was, or
+//! A change that is made while closed slices wait for triage first pins the record as it was, or
 //! of tags the rows. Usually none waits, and nothing is pinned. Mutes and zones keep their own past.
 
 use std::sync::Arc;
@@ -27,9 +27,15 @@ fn key(through: Slice, key: &str) -> String {
     format!("{PREFIX}{through:020}/{key}")
 }
 
-/// The last published slice, if triage has yet to take it.
+/// A shard that is down keeps it from being published.
+async fn last_closed(service: &dyn Service) -> Result<Slice> {
+    let (published, now_ms) = tokio::try_join!(service.published(), service.stamp_ms())?;
+    Ok(published.max(service.charter()?.settings.closed_at(now_ms)))
+}
+
+/// The last closed slice, if triage has yet to take it.
 async fn last_waiting(service: &dyn Service) -> Result<Option<Slice>> {
-    let (span, through) = tokio::try_join!(checkpoint::span(service), service.published())?;
+    let (span, through) = tokio::try_join!(checkpoint::span(service), last_closed(service))?;
     Ok(span.is_some_and(|it| *it.end() < through).then_some(through))
 }
 
@@ -71,29 +77,36 @@ pub async fn with_pins(
     Ok(changes)
 }
 
-/// Oldest first.
-pub struct Pins(Vec<Pin>);
+pub struct Pins {
+    /// Oldest first.
+    held: Vec<Pin>,
+    /// Those for slices that have not closed. They were stamped by wrong clocks, while the cluster had no time.
+    void: Vec<Pin>,
+}
 
 impl Pins {
     /// Read the rules first.
     pub async fn load(service: &dyn Service) -> Result<Self> {
-        Ok(Self(store::all(service, PREFIX).await?.into_iter().map(|it| it.value).collect()))
+        let all = store::all::<Pin>(service, PREFIX).await?;
+        let closed = if all.is_empty() { Slice::MAX } else { last_closed(service).await? };
+        let (held, void) = all.into_iter().map(|it| it.value).partition(|it| it.through <= closed);
+        Ok(Self { held, void })
     }
 
     /// The last slice that has the same rules as this one.
     pub fn hold_through(&self, slice: Slice) -> Slice {
-        self.0.iter().map(|it| it.through).find(|it| *it >= slice).unwrap_or(Slice::MAX)
+        self.held.iter().map(|it| it.through).find(|it| *it >= slice).unwrap_or(Slice::MAX)
     }
 
     pub fn rules_of(&self, slice: Slice, today: Arc<Rules>) -> Arc<Rules> {
-        let later = self.0.iter().rev().filter(|it| it.through >= slice);
+        let later = self.held.iter().rev().filter(|it| it.through >= slice);
         let edits = Vec::from_iter(later.map(|it| (it.key.clone(), it.value.clone())));
         if edits.is_empty() { today } else { Arc::new(today.changed(edits)) }
     }
 
     /// The changes that remove those which no slice after this one needs.
     pub fn release(&self, slice: Slice) -> impl Iterator<Item = RecordChange> {
-        let over = self.0.iter().filter(move |it| it.through <= slice);
+        let over = self.held.iter().filter(move |it| it.through <= slice).chain(&self.void);
         over.map(|it| store::remove(key(it.through, &it.key)))
     }
 }

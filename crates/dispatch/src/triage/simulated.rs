@@ -242,6 +242,36 @@ fn an_alarm_is_on_the_board_before_the_close_and_in_the_feed_after_it_even_if_it
 }
 
 #[test]
+fn an_alarm_is_told_at_once_if_its_watch_began_since_the_last_close() {
+    runner::run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let (node, settings) = (cluster.node(0).unwrap(), cluster.charter().settings);
+        let desk = Dispatch::new(node.clone());
+        node.change_records(vec![store::put(super::USED_KEY, &())]).await.unwrap();
+        let _duties = Vec::from_iter((0..3).map(|index| start_dispatch(&cluster, index)));
+        pass(&cluster, 90).await;
+        let slice = settings.closed_at(cluster.now_ms()) + 2;
+        pass(&cluster, (settings.close_of(slice - 1) - cluster.now_ms()) / 1_000 + 3).await;
+
+        node.change_records(Tags::from_csv(TAGS).records()).await.unwrap();
+        let mut batch = FixBatch::default();
+        batch.push_any(b"lone", &Fix::unplaced(Some(cluster.now_ms()), Alarms::SOS)).unwrap();
+        node.keep_alarms(batch).await;
+        pass(&cluster, 2).await;
+        let told = super::urgent::read(&*node).await.unwrap();
+        assert!(told.len() == 1 && cluster.now_ms() < settings.close_of(slice), "{told:?}");
+
+        pass(&cluster, 20).await;
+        let found = desk.page(slice - 1, slice).await.unwrap().slices;
+        let found = Vec::from_iter(found.into_values().flat_map(|it| it.entries));
+        assert_eq!(
+            Vec::from_iter(found.iter().map(|it| &it.assessment.incident)),
+            [&told[0].incident]
+        );
+    });
+}
+
+#[test]
 fn an_alarm_that_comes_before_the_last_slice_is_triaged_is_told_once_it_is() {
     runner::run_all(0..1, async |seed| {
         let cluster = Cluster::found(seed, 3).await;

@@ -11,7 +11,7 @@ use convoy_core::arrivals::Arrivals;
 use convoy_core::evidence::Tracks;
 use convoy_core::{Alarms, Millis, Settings, Slice, Vehicle};
 use convoy_service::{Result, Service};
-use convoy_triage::{Assessment, LOOK_BACK_MS, Machine};
+use convoy_triage::{Assessment, LOOK_BACK_MS, Machine, Plans, Rules};
 use futures::future::join_all;
 use futures::{FutureExt, TryFutureExt};
 use tokio::time::{sleep, timeout};
@@ -61,12 +61,13 @@ impl Teller {
         self.told.retain(|_, it| it.slice == slice);
         let mut due = Vec::from_iter(self.rung.iter().map(|(id, it)| (id.clone(), it.0)));
         loop {
-            due.retain(|(id, alarms)| machine.heeds(id, *alarms, service.now_ms()));
+            let guarded = guarded(dispatch, machine, &settings, &due).await.unwrap_or_default();
+            due.retain(|(id, alarms)| machine.heeds(&guarded, id, *alarms, service.now_ms()));
             let (mut asked, new): (Vec<_>, Vec<_>) =
                 due.into_iter().map(|it| it.0).partition(|it| self.told.contains_key(it));
             asked.extend(new.into_iter().take(ALERTS_MAX.saturating_sub(self.told.len())));
             if !asked.is_empty() {
-                if let Err(error) = self.tell(dispatch, machine, settings, asked).await {
+                if let Err(error) = self.tell(dispatch, machine, settings, guarded, asked).await {
                     tracing::debug!(%error, "an alarm waits for the close");
                 }
                 sleep(READS_GAP).await;
@@ -85,6 +86,7 @@ impl Teller {
         dispatch: &Dispatch,
         machine: &Machine,
         settings: Settings,
+        guarded: Plans,
         vehicles: Vec<Vehicle>,
     ) -> Result<()> {
         let (service, slice) = (&*dispatch.service, machine.slice() + 1);
@@ -96,7 +98,7 @@ impl Teller {
         let (alarms, rules) =
             tokio::try_join!(service.alarms(slice, vehicles), dispatch.rules.current(service))?;
         let tracks = tracks(service, &settings, slice, &alarms).await;
-        let mut found = machine.foresee(settings, rules, &alarms, &tracks);
+        let mut found = machine.foresee(settings, rules, guarded, &alarms, &tracks);
         found.retain(|it| {
             self.told.get(&it.incident.vehicle).is_none_or(|told| told.alarms() < it.alarms())
         });
@@ -110,6 +112,26 @@ impl Teller {
         dispatch.triage.urgent.send_replace(all);
         stored
     }
+}
+
+/// Those of some vehicles that today's rules guard, unless the next slice has closed under earlier ones.
+async fn guarded(
+    dispatch: &Dispatch,
+    machine: &Machine,
+    settings: &Settings,
+    due: &[(Vehicle, Alarms)],
+) -> Option<Plans> {
+    if due.is_empty() {
+        return None;
+    }
+    let rules = dispatch.rules.current(&*dispatch.service).await.ok()?;
+    if dispatch.service.now_ms() >= settings.close_of(machine.slice() + 1) {
+        return None;
+    }
+    // After a change, this takes a pass over all tags.
+    let shared = rules.clone();
+    dispatch.ranking.run(move || shared.plans()).await;
+    Some(machine.will_guard(settings, &*rules, due.iter().map(|it| &it.0)))
 }
 
 /// The fixes that may place the alarms which have no position: those in the shards' memory, and for

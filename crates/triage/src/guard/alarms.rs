@@ -14,6 +14,7 @@ use convoy_core::{Alarms, Fix, Millis, Point, Settings, Vehicle, vehicle_hash};
 use serde::{Deserialize, Serialize};
 
 use super::alarm_place::Telling;
+use super::plan::Plans;
 use super::rule::Rule;
 use crate::case::Case;
 use crate::machine::Round;
@@ -184,11 +185,26 @@ impl AlarmLog {
 }
 
 impl State {
+    /// The alarms that count for a vehicle, if it was guarded in the last slice or is in the next.
+    fn heeded(&self, vehicle: &Vehicle, guarded: &Plans) -> Option<Alarms> {
+        // It may have been told before its guard ended.
+        let (guard, plans) = (self.guards.get(vehicle), guarded.get(vehicle));
+        let planned = plans.into_iter().flatten().map(|it| it.alarms);
+        let all = planned.chain(guard.map(|it| it.alarms.planned)).fold(*GRAVE, Alarms::union);
+        (guard.is_some() || plans.is_some()).then_some(all)
+    }
+
     /// Whether one of these alarms is likely to be news, if it is sent now.
-    pub fn heeds(&self, vehicle: &Vehicle, alarms: Alarms, now_ms: Millis) -> bool {
-        let Some(guard) = self.guards.get(vehicle) else { return false };
+    pub fn heeds(
+        &self,
+        guarded: &Plans,
+        vehicle: &Vehicle,
+        alarms: Alarms,
+        now_ms: Millis,
+    ) -> bool {
+        let Some(heeded) = self.heeded(vehicle, guarded) else { return false };
         let (log, fix) = (self.alarm_logs.get(vehicle), Fix::unplaced(Some(now_ms), alarms));
-        alarms.each().filter(|it| GRAVE.union(guard.alarms.planned).contains(*it)).any(|alarm| {
+        alarms.each().filter(|it| heeded.contains(*it)).any(|alarm| {
             let sent = Sent { alarm, fix, received_ms: now_ms, pause_ms: None };
             let lasts = |log: &AlarmLog| {
                 let heard_ms = log.halt.as_ref().and_then(|it| it.heard_ms.get(&alarm));
@@ -211,14 +227,8 @@ impl State {
         let open = BTreeMap::from_iter(open.map(|it| (&it.0.vehicle, it)));
         let mut logs = Vec::new();
         for (vehicle, arrived) in &alarms.0 {
-            // It may have been told before its guard ended.
-            let (guard, plans) = (self.guards.get(vehicle), round.patrol.vehicles.get(vehicle));
-            if guard.is_none() && plans.is_none() {
-                continue;
-            }
-            let planned = plans.into_iter().flatten().map(|it| it.alarms);
-            let heeded =
-                planned.chain(guard.map(|it| it.alarms.planned)).fold(*GRAVE, Alarms::union);
+            let Some(heeded) = self.heeded(vehicle, &round.patrol.vehicles) else { continue };
+            let guard = self.guards.get(vehicle);
             let mut log = self.alarm_logs.get(vehicle).cloned().unwrap_or_default();
             let rows = arrived.alarms.iter();
             let mut fresh =

@@ -72,7 +72,7 @@ impl State {
     /// Takes the vehicles behind each one that has turned. Those on one plan by name are its escorts.
     /// A tenant names none for a vehicle that the service guards.
     pub fn follow_tails(&mut self, round: &mut Round, behind: Vec<Vec<(u16, Vehicle)>>) {
-        let (plans, now_ms) = (round.rules.plans(), round.end_ms());
+        let (plans, now_ms) = (round.patrol.plans.clone(), round.end_ms());
         let in_force = |it: &Vehicle| {
             plans.get(it).into_iter().flatten().filter(|it| it.span_ms.contains(&now_ms))
         };

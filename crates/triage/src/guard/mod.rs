@@ -22,16 +22,18 @@ mod same_way;
 mod scene;
 pub mod stored;
 pub mod tail;
+pub mod tenures;
 mod track;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use convoy_core::evidence::{Ask, Evidence};
 use convoy_core::{Alarms, Fix, Millis, Settings, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 pub use self::inquiry::Inquiry;
-use self::plan::Plans;
+use self::plan::{Plan, Plans};
 use self::rule::Rule;
 use crate::case::Case;
 use crate::machine::Round;
@@ -72,6 +74,8 @@ pub struct Guard {
 pub struct Patrol {
     /// The guarded vehicles, each with its plans that are in force or about to be.
     pub vehicles: Plans,
+    /// All their plans.
+    plans: Arc<Plans>,
     /// Those whose guard ends with this slice.
     pub released: Vec<Vehicle>,
     /// The open alerts of single vehicles.
@@ -93,18 +97,32 @@ pub struct Patrol {
     repeaters: Vec<(Millis, Vehicle)>,
 }
 
+/// Those of some plans that are in force in a slice, or by its close.
+fn due(settings: &Settings, slice: Slice, plans: &[Arc<Plan>]) -> Vec<Arc<Plan>> {
+    let (start_ms, close_ms) = (settings.start_of(slice), settings.close_of(slice));
+    let due = plans.iter().filter(|it| it.span_ms.start < close_ms && start_ms < it.span_ms.end);
+    due.cloned().collect()
+}
+
 impl Patrol {
-    pub fn new(settings: &Settings, slice: Slice, rules: &dyn Rules, watched: &[Vehicle]) -> Self {
+    pub fn new(settings: &Settings, slice: Slice, plans: Arc<Plans>, watched: &[Vehicle]) -> Self {
         let mut vehicles = Plans::from_iter(watched.iter().map(|it| (it.clone(), Vec::new())));
-        let (start_ms, close_ms) = (settings.start_of(slice), settings.close_of(slice));
-        for (vehicle, plans) in rules.plans().iter() {
-            for plan in
-                plans.iter().filter(|it| it.span_ms.start < close_ms && start_ms < it.span_ms.end)
-            {
-                vehicles.entry(vehicle.clone()).or_default().push(plan.clone());
-            }
-        }
-        Self { vehicles, ..Self::default() }
+        let planned = plans.iter().map(|(id, all)| (id.clone(), due(settings, slice, all)));
+        vehicles.extend(planned.filter(|it| !it.1.is_empty()));
+        Self { vehicles, plans, ..Self::default() }
+    }
+
+    /// Those of some vehicles that a slice will guard if the rules stay, each with its plans.
+    pub fn foresee<'a>(
+        settings: &Settings,
+        slice: Slice,
+        rules: &dyn Rules,
+        vehicles: impl Iterator<Item = &'a Vehicle>,
+    ) -> Plans {
+        let plans = rules.plans();
+        let of = |id| due(settings, slice, plans.get(id).map_or(&[], |it| it));
+        let all = vehicles.map(|id| (id.clone(), of(id)));
+        all.filter(|(id, plans)| !plans.is_empty() || rules.is_watched(id)).collect()
     }
 
     fn open(&self, vehicle: &Vehicle, subject: Subject) -> impl Iterator<Item = &IncidentId> {
@@ -176,7 +194,7 @@ impl State {
         let (mut known, mut changed) = (walk(&self.guards), Vec::new());
         let mut tracks = walk(&evidence.tracks);
         // A crossing may be confirmed after the plan that forbade it has been replaced.
-        let all_plans = round.rules.plans();
+        let all_plans = round.patrol.plans.clone();
         let mut all_plans = walk(&all_plans);
         for (vehicle, plans) in vehicles {
             let new = || Guard { unheard_since: Some(round.slice), ..Guard::default() };

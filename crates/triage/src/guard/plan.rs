@@ -9,6 +9,11 @@ use serde::{Deserialize, Serialize};
 
 /// Each vehicle's plans, whether they are in force or not.
 pub type Plans = BTreeMap<Vehicle, Vec<Arc<Plan>>>;
+/// The same of each tag, whether any vehicle has it or not.
+pub type TagPlans = BTreeMap<String, Vec<Arc<Plan>>>;
+
+/// Whether a zone was crossed can hang on the next three fixes. So long is a plan needed after its end.
+pub const IN_DOUBT_MS: Millis = 120_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
@@ -28,13 +33,16 @@ pub struct Plan {
     /// Whether a tenant has saved it. It then permits nothing that the service guards against.
     #[serde(skip)]
     pub is_tenants: bool,
+    /// The tag by which its vehicles have it.
+    #[serde(skip)]
+    pub tag: Option<String>,
 }
 
 /// The places within half a width of a line.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Corridor {
     /// Each corner, and how many metres along the line it is.
-    corners: Vec<(Point, u64)>,
+    corners: Arc<[(Point, u64)]>,
     pub width_m: u32,
 }
 
@@ -45,7 +53,7 @@ impl Corridor {
             let along_m = corners.last().map(|it| it.1 + it.0.distance_m(point).ceil() as u64);
             corners.push((point, along_m.unwrap_or(0)));
         }
-        Self { corners, width_m }
+        Self { corners: corners.into(), width_m }
     }
 
     pub fn line(&self) -> impl ExactSizeIterator<Item = Point> {

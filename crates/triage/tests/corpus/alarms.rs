@@ -171,7 +171,13 @@ fn an_alert_that_was_told_is_raised_and_ends_though_its_row_is_gone_by_the_close
     run(&mut local, 100, true);
     let rules = Arc::new(Watched(["t".into()].into(), Default::default(), Default::default()));
     rows.add(&settings, (b"t", placed(100, "sos"), fix_at(100).time_ms), false);
-    let told = local.machine().foresee(settings, rules.clone(), &rows, &Default::default());
+    let told = local.machine().foresee(
+        settings,
+        rules.clone(),
+        Default::default(),
+        &rows,
+        &Default::default(),
+    );
     let machine = Machine::load([local.machine().save(true)], Default::default());
     let mut turn =
         Box::new(machine.take(Input { events: &[], settings, rules, intake: Default::default() }));
