@@ -1,11 +1,18 @@
 # N118: expired fix comes back
 
-State: open. No fix has been tried.
+State: open. Four fixes were weighed, and none has been built.
 
 **Shown by** an independent tester (a model), on 0.6.0.
 
 **How it shows.** A position that was sent again as a late one appears in `export --late` once retention has deleted the first.
 
-**Cause, by reading.** Late repeats are stored, and are hidden only by comparing them with files that still exist.
+**Cause.** Late repeats are stored, and are hidden only by comparing them with files that still exist. Once the first is gone, a repeat looks like any late position.
+
+| fix | against it |
+|---|---|
+| Hide late rows once retention has passed their own time. | Rows that repeat nothing would go up to seven days early. |
+| Keep the first for as long as a repeat may be kept. | Fixes would outlast their period by up to seven days. |
+| Look each late row up as it arrives. | A backlog would read the archive, and the store, on ingest's path. See [K22](K22-backlog-makes-fixes-late.md). |
+| Have compaction rewrite each late file without its repeats. | This is the right one. It needs other shards' files, a mark in the catalog, and a retention that waits for it. A mistake would delete kept positions. |
 
 **Expected failure.** `tests/known-bugs/open/N118-expired-fix-comes-back.py`.

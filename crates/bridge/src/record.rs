@@ -51,8 +51,13 @@ struct Place {
 
 /// A row whose alarm was passed on has been recorded already. It is again only if the alarm is lost.
 pub(crate) fn is_news(fix: &Fix, refused: &Refused) -> bool {
+    !is_stranded(fix) || refused.code == Code::AlarmLost
+}
+
+/// Whether it is the alarm of a row that the reader has refused.
+pub(crate) fn is_stranded(fix: &Fix) -> bool {
     let has_stand_in = !fix.alarms.is_empty() && fix.time_ms < convoy_formats::UNDATED_UNTIL_MS;
-    !(fix.is_unplaced() || has_stand_in) || refused.code == Code::AlarmLost
+    fix.is_unplaced() || has_stand_in
 }
 
 fn shown(bytes: &[u8]) -> Cow<'_, str> {

@@ -101,6 +101,10 @@ impl Service for Node {
         Ok(read::feed::page(&self.reads, after, wait).await?)
     }
 
+    fn history_local_ms(&self) -> Option<Millis> {
+        self.base.env.remote.as_ref().map(|store| store.after_ms)
+    }
+
     fn era(&self) -> u64 {
         self.base.view().map_or(0, |view| view.topology.era())
     }

@@ -271,6 +271,11 @@ pub trait Service: Send + Sync + 'static {
         0
     }
 
+    /// How old history is before it moves to an object store, if there is one. Reads of that may hang.
+    fn history_local_ms(&self) -> Option<Millis> {
+        None
+    }
+
     /// The latest slice published, which is at least any that any node had shown before the call.
     /// It takes a round among the control log's copies.
     async fn published(&self) -> Result<Slice>;

@@ -35,8 +35,8 @@ const PAGE_SLICES_MAX: usize = 256;
 /// A reader that has not asked for triage expects what is published, also while triage is only beginning.
 const VISITS_WAIT: Duration = Duration::from_secs(5);
 const SERVICE_WAIT: Duration = Duration::from_secs(10);
-/// For each of these ages in minutes, and for what is older. A store that hangs has only the older
-/// slices, so its readers must not take the turns of those who read newer ones.
+/// For each of these ages in minutes, for `history_local`, and for what is older. A store that hangs has
+/// only the older slices, so its readers must not take the turns of those who read newer ones.
 const BACKLOG_FETCHES_MAX: usize = 4;
 const BACKLOG_AGES: [i64; 3] = [10, 150, 6 * 24 * 60];
 
@@ -100,7 +100,7 @@ pub struct Source {
     cache: Mutex<Cache>,
     /// The latest slice that any fetch has seen published.
     published: AtomicI64,
-    backlog_fetches: [Semaphore; BACKLOG_AGES.len() + 1],
+    backlog_fetches: [Semaphore; BACKLOG_AGES.len() + 2],
     /// Readers of history have their own lane, so that they delay no new alert.
     backlog_lane: Lane,
     head_lane: Lane,
@@ -180,7 +180,11 @@ impl Source {
         let is_older = |minutes: &i64| {
             after < Some(published.saturating_sub(minutes * 60_000 / settings.slice_ms))
         };
-        Ok(&self.backlog_fetches[BACKLOG_AGES.partition_point(is_older)])
+        let may_be_in_store = self.service.history_local_ms().is_some_and(|local_ms| {
+            after <= Some(settings.slice_of(self.service.now_ms().saturating_sub(local_ms)))
+        });
+        let age = BACKLOG_AGES.partition_point(is_older) + usize::from(may_be_in_store);
+        Ok(&self.backlog_fetches[age])
     }
 
     async fn fetch(self: Arc<Self>, Fetch { after, form, waits }: Fetch) -> Result<Page> {

@@ -33,6 +33,8 @@ pub struct Script {
     pub export_breaks: bool,
     pub export_hangs: bool,
     pub feed_hangs: bool,
+    /// The first slice that is too new for the object store, if there is one.
+    pub local_from: Option<Slice>,
     /// By how many slices the node's own feed trails the cluster's.
     pub feed_lag: Slice,
     pub feed_outlasts_groups: bool,
@@ -174,6 +176,11 @@ fn verdict(vehicle: &[u8], fix: &Fix) -> Verdict {
 
 #[async_trait::async_trait]
 impl Service for Fake {
+    fn history_local_ms(&self) -> Option<Millis> {
+        let first = self.script.lock().local_from?;
+        Some(self.now_ms() - Settings::default().start_of(first))
+    }
+
     fn charter(&self) -> Result<Arc<Charter>> {
         Ok(Arc::new(Charter {
             cluster: "fake".into(),

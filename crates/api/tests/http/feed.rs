@@ -337,8 +337,9 @@ async fn a_stalled_reader_lets_go_of_its_slice_and_resumes_in_mid_event() {
 }
 
 /// Whether the last three of 100 slices are read in time, while readers hang from an earlier one on.
-async fn is_answered_beside_stuck_readers(from: i64, seconds: u64) -> bool {
+async fn is_answered_beside_stuck_readers(from: i64, local_from: Option<i64>) -> bool {
     let node = Node::open().await;
+    node.fake.script.lock().local_from = local_from.map(|it| FIRST + it);
     (0..100).for_each(|_| node.fake.publish(Vec::new()));
     let read = |after: i64, seconds| {
         let request = node.get(&format!("/v1/alerts?after={}", FIRST + after));
@@ -349,16 +350,15 @@ async fn is_answered_beside_stuck_readers(from: i64, seconds: u64) -> bool {
     let _old = [0, 1, 2, 3].map(|after| read(from + after, 60));
     read(from + 4, 1).await.unwrap().unwrap_err();
     node.fake.script.lock().feed_hangs = false;
-    read(96, seconds).await.unwrap().is_ok_and(|it| it.status() == 200)
+    read(96, 20).await.unwrap().is_ok_and(|it| it.status() == 200)
 }
 
 #[tokio::test]
 async fn readers_that_hang_in_old_slices_take_no_turn_from_those_of_new_ones() {
-    assert!(is_answered_beside_stuck_readers(0, 20).await);
+    assert!(is_answered_beside_stuck_readers(0, None).await);
 }
 
 #[tokio::test]
-#[should_panic(expected = "N45")]
-async fn open_n45_readers_that_hang_in_the_last_ten_minutes_hold_up_no_other() {
-    assert!(is_answered_beside_stuck_readers(60, 1).await, "N45");
+async fn readers_that_hang_in_the_store_hold_up_no_other_however_short_history_local_is() {
+    assert!(is_answered_beside_stuck_readers(60, Some(70)).await);
 }

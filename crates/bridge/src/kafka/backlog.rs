@@ -3,13 +3,15 @@
 //! The group's reader skips to the records that may still be timely. A second one, in no group, reads
 //! what was skipped. [`super::offsets`] keeps the committed offset before that.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
-use convoy_client::Sender;
-use convoy_core::Settings;
+use convoy_client::{Client, Method, Sender};
+use convoy_core::Millis;
+use convoy_service::stream::{NodeState, PATH};
 use krafka::consumer::{Consumer, ConsumerRecord};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -26,8 +28,25 @@ const LOOK_GAP: Duration = Duration::from_secs(5);
 const UNSETTLED_ROWS_MAX: usize = 200_000;
 const IDLE_GAP: Duration = Duration::from_millis(50);
 
+/// Keeps the cluster's lateness at hand. A token that may only send can ask for it.
+pub async fn follow_lateness(cluster: &Client, lateness_ms: &Cell<Millis>) -> Infallible {
+    loop {
+        let state = cluster.request_bytes(Method::GET, PATH, |it| it.timeout(REQUEST_TIME_MAX));
+        let state = state.await.ok().and_then(|it| serde_json::from_slice(&it).ok());
+        if let Some(NodeState { schedule: Some(schedule), .. }) = state {
+            lateness_ms.set(schedule.lateness_ms);
+        }
+        sleep(LOOK_GAP).await;
+    }
+}
+
 /// Skips in each partition that is far behind, unless it is too soon to look again.
-pub async fn overtake(consumer: &Consumer, intake: &RefCell<Intake<'_>>, due: &mut Instant) {
+pub async fn overtake(
+    consumer: &Consumer,
+    (polled, timely_ms): (&[ConsumerRecord], Millis),
+    note_gap: impl Fn(&Partition, Range<i64>),
+    due: &mut Instant,
+) {
     if Instant::now() < *due {
         return;
     }
@@ -37,16 +56,18 @@ pub async fn overtake(consumer: &Consumer, intake: &RefCell<Intake<'_>>, due: &m
         return;
     }
     let asked = Vec::from_iter(behind.keys().map(|it| (&*it.topic, it.partition)));
-    let timely_ms = jiff::Timestamp::now().as_millisecond() - Settings::default().lateness_ms;
     let skip = async |(topic, number): (String, i32), found: i64| {
         let start = consumer.position(&topic, number).await?;
-        let end = match found {
-            ..0 => consumer.fetch_watermarks(&topic, number).await.ok()?.1,
-            _ => found,
+        // Kafka finds only the first record that is so new, which may be an old one from a fast clock.
+        let read = polled.iter().filter(|it| (&*it.topic, it.partition) == (&topic, number));
+        let is_amid_old = read.map(|it| it.timestamp).max().is_some_and(|it| it < timely_ms);
+        let end = match found < 0 || (found < start && is_amid_old) {
+            true => consumer.fetch_watermarks(&topic, number).await.ok()?.1,
+            false => found,
         };
         (end - start > GAP_RECORDS_MIN).then_some(())?;
         eprintln!("reading {} old records of {topic}/{number} beside the new ones", end - start);
-        intake.borrow_mut().offsets.skip(&(topic.as_str().into(), number), start..end);
+        note_gap(&(topic.as_str().into(), number), start..end);
         consumer.seek(&topic, number, end).await.ok()
     };
     // If this fails, the partitions are read in order until the next look.

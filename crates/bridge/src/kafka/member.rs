@@ -153,6 +153,10 @@ impl Layout {
         Ok(layout)
     }
 
+    pub fn partitions(&self) -> Vec<(&str, i32)> {
+        self.leaders.keys().map(|(topic, number)| (topic.as_str(), *number)).collect()
+    }
+
     async fn wait_for(consumer: &Consumer, topics: &[String]) -> Self {
         let mut patience = Patience::default();
         loop {

@@ -5,6 +5,7 @@
 
 mod alerts;
 mod backlog;
+mod dating;
 mod member;
 mod offsets;
 mod positions;
@@ -164,7 +165,8 @@ pub(crate) async fn run(
     let writer = Member::new(for_alerts, reached.subscribe(), format!("{group}.alerts")).await?;
     let read = async {
         let Some(sender) = &sender else { return std::future::pending().await };
-        positions::read((&reader, &of_gaps), options, (sender, receipts), &mut recorder).await
+        positions::read((&reader, &of_gaps), options, (&cluster, sender, receipts), &mut recorder)
+            .await
     };
     let write = async {
         let Some(topic) = alerts_topic else { return std::future::pending().await };

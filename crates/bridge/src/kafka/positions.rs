@@ -3,23 +3,25 @@
 //! An offset is committed only when each row before it is stored, or is refused for good and recorded.
 //! Fetching, settling and committing go on side by side, so a slow commit holds up no position.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
-use convoy_client::{Receipt, Rows, Sender};
+use convoy_client::{Client, Receipt, Rows, Sender};
+use convoy_core::{Fix, Millis, Settings};
 use krafka::Record;
 use krafka::consumer::{Consumer, ConsumerRecord, OffsetAndMetadata, TopicPartition};
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::dating::Dating;
 use super::member::Member;
 use super::offsets::{Offsets, Partition};
-use super::{Patience, backlog, producer, publish};
+use super::{Patience, REQUEST_TIME_MAX, backlog, producer, publish};
 use crate::payload::Read;
-use crate::record::{Line, Recorder, is_news};
+use crate::record::{Line, Recorder, is_news, is_stranded};
 use crate::{BridgeOptions, PayloadOptions};
 
 pub const POLL_RECORDS: i32 = 10_000;
@@ -27,9 +29,11 @@ pub const POLL_WAIT: Duration = Duration::from_millis(500);
 const COMMIT_GAP: Duration = Duration::from_millis(500);
 /// With more refusals than this unwritten, the bridge stops fetching.
 const UNWRITTEN_BYTES_MAX: usize = 32 << 20;
+const REDATED: &str = "its time cannot be right, so its alarm has that of its record";
 
 pub struct Intake<'a> {
     pub offsets: Offsets,
+    dating: Dating,
     recorder: &'a mut Recorder,
 }
 
@@ -46,19 +50,30 @@ impl Intake<'_> {
     ) -> Result<()> {
         let (mut rows, values) = (Rows::default(), records.iter().map(|it| it.value.as_deref()));
         let values = Vec::from_iter(values.map(Option::unwrap_or_default));
+        let now_ms = jiff::Timestamp::now().as_millisecond();
         payload.read_each(&values, |at, read| {
             let ConsumerRecord { topic, partition, offset, value, .. } = &records[at];
+            let message = (topic.as_bytes(), values[at]);
             let mut add = |rows| self.offsets.add((topic, *partition), *offset, rows, is_of_gap);
+            let mut push = |vehicle: &[u8], fix: Fix, tag: u64, index: u32| {
+                let redated = self.dating.redate(&fix, &records[at], now_ms);
+                if redated.is_some() && !is_stranded(&fix) {
+                    let id = str::from_utf8(vehicle).ok();
+                    let line = Line::unread(message, index as usize, id, REDATED);
+                    self.recorder.add(&line.at(*partition, *offset));
+                }
+                rows.push(vehicle, &redated.unwrap_or(fix), tag + u64::from(index));
+            };
             match read {
                 // A tombstone only tells a compacted topic to forget a key.
                 _ if value.is_none() => _ = add(0),
-                Read::One(vehicle, fix) => rows.push(vehicle, &fix, add(1)),
+                Read::One(vehicle, fix) => push(vehicle, fix, add(1), 0),
                 Read::Any(parsed) => {
                     let tag = add(parsed.to_send().count());
                     for (vehicle, fix, index) in parsed.to_send() {
-                        rows.push(vehicle, &fix, tag + u64::from(index));
+                        push(vehicle, fix, tag, index);
                     }
-                    for line in Line::all_unread((topic.as_bytes(), values[at]), &parsed) {
+                    for line in Line::all_unread(message, &parsed) {
                         self.recorder.add(&line.at(*partition, *offset));
                     }
                 }
@@ -89,18 +104,24 @@ impl Intake<'_> {
 pub async fn read(
     (member, of_gaps): (&Member, &Consumer),
     options: &BridgeOptions,
-    (sender, mut receipts): (&Sender, UnboundedReceiver<Receipt>),
+    (cluster, sender, mut receipts): (&Client, &Sender, UnboundedReceiver<Receipt>),
     recorder: &mut Recorder,
 ) -> Result<Infallible> {
+    // Without an answer, alarms pass for new ones, so that none is lost.
+    let (consumer, topics) = (member.consumer(), &options.topics.topics);
+    let dating = timeout(REQUEST_TIME_MAX, async move { Dating::ask(&consumer, topics).await });
+    let dating = dating.await.ok().and_then(Result::ok).unwrap_or_default();
     eprintln!("subscribed to {}", options.topics.topics.join(", "));
-    let intake = RefCell::new(Intake { offsets: Offsets::default(), recorder });
+    let intake = RefCell::new(Intake { offsets: Offsets::default(), dating, recorder });
     let settle = |receipts: &[Receipt]| {
         receipts.iter().for_each(|it| intake.borrow_mut().settle(it));
         Ok(())
     };
+    let lateness_ms = Cell::new(Settings::default().lateness_ms);
     tokio::select! {
+        never = backlog::follow_lateness(cluster, &lateness_ms) => Ok(never),
         ended = member.attend(&options.topics.topics) => ended,
-        ended = fetch(member, &options.payload, sender, &intake) => ended,
+        ended = fetch(member, &options.payload, (sender, &lateness_ms), &intake) => ended,
         ended = backlog::read(of_gaps, options, sender, &intake) => ended,
         ended = crate::settle(sender, &mut receipts, settle) => ended,
         ended = commit(member, options.kafka.dead_letters.as_deref(), &intake) => ended,
@@ -110,7 +131,7 @@ pub async fn read(
 async fn fetch(
     member: &Member,
     payload: &PayloadOptions,
-    sender: &Sender,
+    (sender, lateness_ms): (&Sender, &Cell<Millis>),
     intake: &RefCell<Intake<'_>>,
 ) -> Result<Infallible> {
     let (mut patience, mut look_due) = (Patience::default(), Instant::now());
@@ -130,7 +151,9 @@ async fn fetch(
         intake.borrow_mut().send(&records, (payload, false), sender)?;
         let is_own = ownership(member).await;
         intake.borrow_mut().offsets.keep(is_own);
-        backlog::overtake(&member.consumer(), intake, &mut look_due).await;
+        let skip = |partition: &Partition, gap| intake.borrow_mut().offsets.skip(partition, gap);
+        let timely_ms = jiff::Timestamp::now().as_millisecond() - lateness_ms.get();
+        backlog::overtake(&member.consumer(), (&records, timely_ms), skip, &mut look_due).await;
         // A poll that finds records at hand does not wait, and the sender needs its turn.
         tokio::task::yield_now().await;
     }

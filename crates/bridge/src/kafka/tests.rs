@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
+use convoy_core::{Alarms, Fix, Millis};
 use krafka::testing::{ApiKey, Control, FakeBroker};
 use tokio::time::timeout;
 
@@ -11,6 +12,8 @@ use super::*;
 const TOPIC: &str = "t";
 const GROUP: &str = "g";
 const SECOND: Duration = Duration::from_secs(1);
+const NOW_MS: Millis = 1_780_000_000_000;
+const DAY_MS: Millis = 86_400_000;
 
 struct Scene {
     brokers: FakeBroker,
@@ -59,6 +62,13 @@ impl Scene {
         sleep(seconds * SECOND).await;
         let all = self.brokers.all_records(TOPIC).unwrap();
         assert_eq!(*self.read.borrow(), all.iter().map(|it| (it.partition, it.offset)).collect());
+    }
+
+    /// Writes records with these timestamps to the first partition.
+    async fn write(&self, times_ms: impl IntoIterator<Item = Millis>) {
+        let writer = producer(&self.brokers.kafka().connect().await.unwrap()).await.unwrap();
+        let record = |it| Record::new(TOPIC, "fix").partition(0).timestamp(it);
+        publish(&writer, &Vec::from_iter(times_ms.into_iter().map(record))).await.unwrap();
     }
 
     fn hang(&self, broker: i32) {
@@ -232,4 +242,45 @@ async fn a_member_has_partitions_only_while_it_reaches_a_node() {
         }
     };
     scene.play(story).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_timeless_alarm_from_before_the_group_is_dated_by_its_producer() {
+    let (scene, old_ms) = (Scene::new().await, NOW_MS - 30 * DAY_MS);
+    scene.write([old_ms, 1_000, NOW_MS - 5_000]).await;
+    let consumer = scene.member.consumer();
+    let first = dating::Dating::ask(&consumer, &scene.topics).await.unwrap();
+    scene.write([old_ms]).await;
+    consumer.subscribe(&scene.topics).await.unwrap();
+    let mut records = Vec::new();
+    while records.len() < 4 {
+        records.extend(consumer.poll(SECOND).await.unwrap());
+    }
+    let dates = |dating: &dating::Dating, time_ms| {
+        let sos = Fix::unplaced(time_ms, Alarms::SOS);
+        Vec::from_iter(records.iter().map(|it| Some(dating.redate(&sos, it, NOW_MS)?.time_ms)))
+    };
+    for unset_ms in [None, Some(315_964_920_000)] {
+        assert_eq!(dates(&first, unset_ms), [Some(old_ms), None, None, None]);
+    }
+    assert_eq!(dates(&first, Some(NOW_MS)), [None; 4]);
+    let place = krafka::consumer::TopicPartition::new(TOPIC, 0);
+    consumer.commit_offsets([(place, krafka::consumer::OffsetAndMetadata::new(1))]).await.unwrap();
+    let later = dating::Dating::ask(&consumer, &scene.topics).await.unwrap();
+    assert_eq!(dates(&later, None), [None; 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_from_a_fast_clock_does_not_stop_the_skip_past_a_backlog() {
+    let scene = Scene::new().await;
+    scene.write((0..40_000).map(|it| NOW_MS + if it == 7 { DAY_MS } else { -DAY_MS })).await;
+    let (consumer, gaps, mut read) = (scene.member.consumer(), RefCell::new(Vec::new()), 0);
+    consumer.subscribe(&scene.topics).await.unwrap();
+    while read < 40_000 && gaps.borrow().is_empty() {
+        let records = consumer.poll(SECOND).await.unwrap();
+        read += records.len();
+        let note = |_: &_, gap: std::ops::Range<i64>| gaps.borrow_mut().push((gap.start, gap.end));
+        backlog::overtake(&consumer, (&records, NOW_MS), note, &mut Instant::now()).await;
+    }
+    assert_eq!(gaps.take(), [(read as i64, 40_000)]);
 }

@@ -209,3 +209,54 @@ fn an_only_copy_that_has_lost_any_of_its_end_is_damaged() {
         });
     }
 }
+
+#[test]
+fn dead_entries_leave_the_disk_within_an_hour_however_little_is_written() {
+    for (seed, is_pinned) in [(0, true), (1, false)] {
+        sim::run(seed, async {
+            let disk = SimDisk::new(seed);
+            let wal = create(&disk);
+            append(&wal, 0, is_pinned.into()).await.unwrap();
+            for _ in 0..7 {
+                append(&wal, 1, 10).await.unwrap();
+            }
+            wal.edit(1, |head| head.purged = id(70));
+            for _ in 0..11 {
+                tokio::time::sleep(std::time::Duration::from_secs(300)).await;
+                append(&wal, 2, 1).await.unwrap();
+            }
+            tokio::time::sleep(std::time::Duration::from_secs(300)).await;
+            wal.synced().await.unwrap();
+            for (path, length) in disk.files() {
+                let bytes = disk.mount().open(&path).unwrap().read_at(0, length).unwrap();
+                let has = |dead: Bytes| bytes.windows(dead.len()).any(|it| it == dead);
+                assert!(![20, 45, 70].map(command).into_iter().any(has), "{path}");
+            }
+            let wal = reopen(&disk).unwrap();
+            assert_eq!([0, 2].map(|group| wal.head(group).last), [is_pinned.into(), 11]);
+            assert_readable(&wal, 0).await;
+            assert_readable(&wal, 2).await;
+        });
+    }
+}
+
+#[test]
+fn a_power_cut_in_a_sweep_loses_nothing_synced() {
+    for changes in 0..60 {
+        sim::run(changes.into(), async {
+            let disk = SimDisk::new(changes.into());
+            let (wal, mut synced) = (create(&disk), 0);
+            append(&wal, 0, 3).await.unwrap();
+            disk.fail_after(changes);
+            while append(&wal, 1, 30).await.is_ok() {
+                synced = wal.head(1).last;
+                wal.edit(1, |head| head.purged = id(synced - 5));
+                tokio::time::sleep(std::time::Duration::from_secs(400)).await;
+            }
+            let wal = reopen(&disk).unwrap();
+            assert!(wal.head(1).last >= synced && wal.head(0).last == 3);
+            assert_readable(&wal, 0).await;
+            assert_readable(&wal, 1).await;
+        });
+    }
+}

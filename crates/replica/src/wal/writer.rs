@@ -5,14 +5,20 @@
 //!
 //! A dropped segment's file is kept as a *spare*, and a later segment is written over it. Such a
 //! write needs no new pages or blocks, and its fsync no commit of the file system's journal.
+//!
+//! Dead entries may hold what has been erased, and a small fleet takes months to write over them. So
+//! now and then a *sweep* begins a segment in a new file. No earlier file is used again, the next
+//! sweep copies forward what still lives in them, and the one after that finds them all dead.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::mem::take;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 
 use super::frame::{Frame, Record, Segment};
 use super::{Done, FOLDER, Place, Slot, State, Wal, end};
@@ -20,6 +26,7 @@ use crate::{Disk, DiskFile, GroupId, NodeId};
 
 /// How many segments' worth of dead entries is never worth copying for.
 const SLACK_SEGMENTS: u64 = 2;
+const SWEEP_GAP: Duration = Duration::from_secs(20 * 60);
 
 pub(super) const SPARES: [&str; 2] = ["data/wal/spare-0", "data/wal/spare-1"];
 
@@ -31,6 +38,9 @@ pub(super) struct Writer {
     spares: Vec<Arc<dyn DiskFile>>,
     /// The note of the log's [`end`].
     end: Arc<dyn DiskFile>,
+    sweep_due: Instant,
+    /// The last segment before each of the last two sweeps, the earlier first.
+    swept: [Option<u64>; 2],
 }
 
 impl Writer {
@@ -39,7 +49,16 @@ impl Writer {
         node: NodeId,
         segments: VecDeque<(Arc<Segment>, u64)>,
     ) -> io::Result<Self> {
-        Ok(Self { node, segments, spares: Vec::new(), end: end::open(disk)? })
+        let (end, sweep_due) = (end::open(disk)?, Instant::now() + SWEEP_GAP);
+        Ok(Self { node, segments, spares: Vec::new(), end, sweep_due, swept: [None; 2] })
+    }
+
+    fn is_sweep_due(&self) -> bool {
+        self.sweep_due <= Instant::now()
+    }
+
+    fn needs_segment(&self, bytes_max: u64) -> bool {
+        self.is_sweep_due() || self.segments.back().is_some_and(|(_, length)| *length >= bytes_max)
     }
 }
 
@@ -120,10 +139,10 @@ impl Wal {
     }
 
     fn next_batch(&self) -> Option<Batch> {
-        let length = self.writer.lock().segments.back().map_or(0, |(_, length)| *length);
+        let needs_segment = self.writer.lock().needs_segment(self.limits.segment_bytes);
         let mut state = self.state.lock();
         state.writing = !state.waiting.is_empty();
-        state.writing.then(|| state.take_batch(length >= self.limits.segment_bytes))
+        state.writing.then(|| state.take_batch(needs_segment))
     }
 
     /// After one failed write or sync nothing is known about the file, so all later ones fail too.
@@ -147,6 +166,9 @@ impl Wal {
     pub(super) fn write(&self, Batch { mut records, live_bytes, .. }: Batch) -> io::Result<()> {
         let mut writer = self.writer.lock();
         if live_bytes.is_some() {
+            if writer.is_sweep_due() {
+                self.sweep(&mut writer)?;
+            }
             let last = writer.segments.back();
             let (number, previous_length) = last.map_or((0, 0), |(s, end)| (s.number + 1, *end));
             let file = if let Some(spare) = writer.spares.pop() {
@@ -175,14 +197,23 @@ impl Wal {
         Ok(())
     }
 
+    fn sweep(&self, writer: &mut Writer) -> io::Result<()> {
+        writer.swept = [writer.swept[1], writer.segments.back().map(|(last, _)| last.number)];
+        writer.sweep_due = Instant::now() + SWEEP_GAP;
+        SPARES[..writer.spares.len()].iter().try_for_each(|path| self.disk.remove(path))?;
+        self.release(take(&mut writer.spares));
+        Ok(())
+    }
+
     /// Drops the dead segments at the front, and queues copies of what pins the next ones.
     pub(super) fn collect(&self, live_bytes: &BTreeMap<u64, u64>) -> io::Result<()> {
-        let Writer { segments, spares, .. } = &mut *self.writer.lock();
+        let Writer { segments, spares, swept, .. } = &mut *self.writer.lock();
         while segments.len() > 1 && !live_bytes.contains_key(&segments[0].0.number) {
             let (dead, path) = (&segments[0].0, Segment::path(segments[0].0.number));
             // A read or a backup may still hold it.
             let is_free = Arc::strong_count(dead) == 1 && Arc::strong_count(&dead.file) == 1;
-            if let Some(spare) = SPARES.get(spares.len()).filter(|_| is_free) {
+            let is_swept = Some(dead.number) <= swept[1];
+            if let Some(spare) = SPARES.get(spares.len()).filter(|_| is_free && !is_swept) {
                 self.disk.rename(&path, spare)?;
                 spares.push(dead.file.clone());
             } else {
@@ -200,7 +231,9 @@ impl Wal {
             kept_bytes += (*length).max(self.limits.segment_bytes / 16);
             kept_bytes > allowed
         });
-        newest_surplus.map_or(Ok(()), |(segment, _)| self.copy_forward(segment.number))
+        let overdue = swept[0].filter(|last| segments[0].0.number <= *last);
+        let through = newest_surplus.map(|(segment, _)| segment.number).max(overdue);
+        through.map_or(Ok(()), |number| self.copy_forward(number))
     }
 
     /// Closing a deleted file frees its blocks, which takes too long to make commits wait for it.

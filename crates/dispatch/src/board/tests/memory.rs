@@ -38,6 +38,8 @@ pub struct Stored {
     pub pages_read: usize,
     /// How many slices a page of the feed covers, if not the usual number.
     pub page_slices: Option<Slice>,
+    /// Earlier slices are in an object store that hangs.
+    pub hangs_before: Option<Slice>,
     /// A slice whose file no copy has.
     pub lost: Option<Slice>,
     /// Slices of which not even the groups can be read.
@@ -192,7 +194,15 @@ impl Service for Memory {
         Ok(self.latest())
     }
 
+    fn history_local_ms(&self) -> Option<Millis> {
+        let first = self.stored.lock().hangs_before?;
+        Some(self.now_ms() - Settings::default().start_of(first))
+    }
+
     async fn groups(&self, slice: Option<Slice>) -> Result<(Slice, Arc<Roster>)> {
+        while slice.is_some() && slice < self.stored.lock().hangs_before {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
         let (slice, stored) = (slice.unwrap_or(self.latest()), self.stored.lock());
         if slice < FIRST && stored.lost_groups.contains(&FIRST) {
             return Err(ServiceError::NotFound("that slice is not retained".into()));

@@ -458,3 +458,21 @@ async fn a_group_that_is_older_than_the_oldest_file_of_groups_outlasts_its_loss(
     let found = crate::losses::groups(&cluster.node(false).dispatch, FIRST + 10).await;
     assert_eq!(found, Ok(expected));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_board_lists_new_alerts_while_the_store_hangs_and_all_once_it_is_back() {
+    let cluster = Memory::new();
+    cluster.tell(1, starts("old", Kind::Convoy, ROAD));
+    cluster.tell(2, ends("old", Kind::Convoy, ROAD));
+    cluster.tell(HOUR - 9, starts("new", Kind::Convoy, ROAD));
+    cluster.stored.lock().hangs_before = Some(FIRST + HOUR / 2);
+    let node = cluster.node(false);
+    let look = |board: &Board| (board.attention().count, board.is_complete());
+    assert_eq!(node.dispatch.board.read(look).await, Ok((1, false)));
+    cluster.tell(HOUR - 8, starts("newer", Kind::Convoy, ROAD));
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(node.dispatch.board.read(look).await, Ok((2, false)));
+    cluster.stored.lock().hangs_before = None;
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(node.dispatch.board.read(look).await, Ok((3, true)));
+}
