@@ -307,3 +307,30 @@ async fn a_bridge_sends_the_spool_of_one_that_stops_after_it_has_started() {
     });
     assert_eq!(tokio::try_join!(old, new).unwrap(), (0, 100));
 }
+
+/// One vehicle in four is stuck. The broker has five seconds' messages of 10,000 that report every 10 s.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "T15")]
+async fn open_t15_a_stuck_shard_makes_no_others_fix_late_behind_a_window_of_32() {
+    let (folder, mut sent) = (tempfile::tempdir().unwrap(), 0);
+    let script = async |mut listener: Listener| {
+        let (mut peer, mut room) = (listener.accept(ACCEPTED).await, 32);
+        let deliver = async {
+            while sent < 5_000 {
+                while room == 0 {
+                    match peer.next().await.unwrap() {
+                        Packet::PubAck(_) => room += 1,
+                        Packet::PingReq(_) => peer.socket.write_all(&[0xd0, 0]).await.unwrap(),
+                        _ => {}
+                    }
+                }
+                (sent, room) = (sent + 1, room - 1);
+                peer.publish([sent], if sent % 4 == 0 { "stuck" } else { "a" }).await;
+            }
+        };
+        timeout(Duration::from_secs(45), deliver).await.ok();
+    };
+    run(&["full"], Some(folder.path()), script).await.unwrap();
+    assert!(sent > 1_000, "the bridge has stopped after {sent}");
+    assert_eq!(sent, 5_000, "T15");
+}

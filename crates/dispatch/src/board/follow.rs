@@ -3,12 +3,11 @@
 //! All work on the board takes turns on one thread, so consoles can never use more than one core.
 //! The feed, the records and the positions are followed apart: a slow one delays no alert.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_api::Lane;
-use convoy_core::Slice;
+use convoy_core::{Millis, Slice};
 use convoy_service::{Hour, Ledger, LedgerQuery, Result, Service, ServiceError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -27,6 +26,8 @@ const LINGER: Duration = Duration::from_secs(300);
 const BUILD_WAIT: Duration = Duration::from_secs(5);
 /// How long a request waits for the board to read a slice that another node has shown.
 const SLICE_WAIT: Duration = Duration::from_secs(2);
+/// How long a new board waits for the object store, before it begins with what the disks have.
+const STORE_WAIT: Duration = Duration::from_secs(2);
 const FEED_WAIT: Duration = Duration::from_secs(10);
 const RECORDS_GAP: Duration = Duration::from_secs(1);
 const RETRY_GAP: Duration = Duration::from_millis(200);
@@ -189,7 +190,38 @@ pub async fn follow(dispatch: Arc<Dispatch>) {
 
 async fn keep_current(dispatch: &Arc<Dispatch>) -> Result<()> {
     let era = dispatch.service.era();
-    build(dispatch).await?;
+    // The ledgers are read from the start of the hour in which the board begins.
+    let board = match dispatch.service.history_local_ms().filter(|it| *it < 2 * RECENT_MS) {
+        None => first_state(dispatch, None).await?,
+        Some(local_ms) => tokio::select! {
+            board = first_state_from_store(dispatch) => board,
+            ended = do_without_store(dispatch, era, local_ms) => return ended,
+        },
+    };
+    build(dispatch, board).await?;
+    tokio::select! {
+        result = keep_up(dispatch, era) => result,
+        () = backlog::follow(dispatch) => Ok(()),
+    }
+}
+
+async fn first_state_from_store(dispatch: &Dispatch) -> Beginning {
+    loop {
+        match first_state(dispatch, None).await {
+            Ok(board) => return board,
+            Err(_) => sleep(RECORDS_GAP).await,
+        }
+    }
+}
+
+/// Keeps a board of what the disks have. It reads no backlog, and so never counts as complete.
+async fn do_without_store(dispatch: &Arc<Dispatch>, era: u64, local_ms: Millis) -> Result<()> {
+    sleep(STORE_WAIT).await;
+    build(dispatch, first_state(dispatch, Some(local_ms)).await?).await?;
+    keep_up(dispatch, era).await
+}
+
+async fn keep_up(dispatch: &Arc<Dispatch>, era: u64) -> Result<()> {
     let feed = async {
         loop {
             match read_feed(dispatch, FEED_WAIT).await {
@@ -230,25 +262,30 @@ async fn keep_current(dispatch: &Arc<Dispatch>) -> Result<()> {
         result = feed => result,
         result = records => result,
         result = places => result,
-        () = backlog::follow(dispatch) => Ok(()),
     }
 }
 
-/// Starts from the groups of one slice, and reads the feed since.
-async fn build(dispatch: &Arc<Dispatch>) -> Result<()> {
-    let (service, shared, began) = (&*dispatch.service, &dispatch.board, Instant::now());
+/// Makes a board that has yet to read the feed.
+type Beginning = Box<dyn FnOnce() -> Board + Send>;
+
+/// Reads the groups of one slice and the records since, from no file that is older than `age_ms_max`.
+async fn first_state(dispatch: &Dispatch, age_ms_max: Option<Millis>) -> Result<Beginning> {
+    let service = &*dispatch.service;
     let status = service.status().await?;
     let settings = status.charter.settings;
     let oldest = (status.retained_from - 1).min(status.published);
     let start = oldest.max(status.published - RECENT_MS / settings.slice_ms);
+    let filed_from = age_ms_max.map_or(Slice::MIN, |it| settings.slice_of(status.now_ms - it) + 1);
+    let start = start.max(filed_from.min(status.published));
     let hours = ledger::hour_of(&settings, start)..=Hour::MAX;
+    let query = |of| LedgerQuery { hours: hours.clone(), filed_from, ..LedgerQuery::after(of, 0) };
     let (roster, rules, assessments, (actions, pins)) = tokio::try_join!(
         losses::groups(dispatch, start),
         dispatch.rules.current(service),
-        entries::read(service, 0, hours.clone(), Vec::new()),
-        actions_in(service, hours),
+        ledger::read(service, query(Ledger::Assessments)),
+        actions_in(service, query(Ledger::Actions)),
     )?;
-    let begin = move || {
+    Ok(Box::new(move || {
         let mut board = Board::new(settings, start, &roster, rules.clone());
         board.learn_assessments(assessments);
         board.learn(rules, actions, settings.close_of(start));
@@ -257,9 +294,15 @@ async fn build(dispatch: &Arc<Dispatch>) -> Result<()> {
             let needed = if pin.of_alert { pin.slice } else { Slice::MAX };
             id.into_iter().for_each(|id| board.backlog.want(id, needed));
         }
-        Some(board)
-    };
-    shared.replace(begin).await;
+        board
+    }))
+}
+
+/// Replaces the board, and reads the feed since the new one's first slice.
+async fn build(dispatch: &Arc<Dispatch>, begin: Beginning) -> Result<()> {
+    let (shared, began) = (&dispatch.board, Instant::now());
+    shared.beat.send_replace(None);
+    shared.replace(move || Some(begin())).await;
     while !read_feed(dispatch, Duration::ZERO).await? {}
     learn_records(dispatch).await?;
     // A convoy may have driven far since its last event.
@@ -275,12 +318,11 @@ async fn build(dispatch: &Arc<Dispatch>) -> Result<()> {
     Ok(())
 }
 
-/// The actions that lie in some hours, together with the pinned ones, and the pins alone.
+/// The actions that a query finds, together with the pinned ones, and the pins alone.
 async fn actions_in(
     service: &dyn Service,
-    hours: RangeInclusive<Hour>,
+    query: LedgerQuery,
 ) -> Result<(Found<Action>, Vec<Action>)> {
-    let query = LedgerQuery { hours, ..LedgerQuery::after(Ledger::Actions, 0) };
     let mut found = ledger::read::<Action>(service, query).await?;
     let (retained, pins) = (found.expired + 1..=found.through, pins::all(service).await?);
     found.entries.extend(pins.iter().filter(|it| retained.contains(&it.number)).cloned());

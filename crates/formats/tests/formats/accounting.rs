@@ -264,3 +264,20 @@ fn a_note_of_several_lines_is_one_row_in_any_column_and_without_a_time() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "W19")]
+fn open_w19_a_time_of_day_without_a_date_is_no_day_in_1970() {
+    let text = format!("{HEADER}\nv,123519,52.5,13.4,\n");
+    assert!(!counts(BodyFormat::Csv, &text).contains(&Ok((1, 0))), "W19");
+}
+
+#[test]
+#[should_panic(expected = "W19")]
+fn open_w19_an_unreadable_row_between_stray_quotes_is_counted() {
+    let text =
+        format!("{HEADER}\n{}\nv,noon,north,east,17\"\n{}\n", line(0, "\"open"), line(1, ""));
+    for (read, refused) in counts(BodyFormat::Csv, &text).map(Result::unwrap) {
+        assert_eq!(read + refused, 3, "W19");
+    }
+}
