@@ -3,8 +3,8 @@
 A review of release 0.6.0 (`2c4ad47c`) listed the faults, leads and weak tests that its journal and manual admitted. This page gives the state of each now.
 A model that wrote none of the fixes drew it up by reading. One that wrote some has brought it up to date from the fixers' reports, without running their cases again.
 
-Of 98 faults and leads, 21 are fixed, 11 cannot be, 15 are no bugs, 12 are unconfirmed leads, and **39 are open**.
-Of the open ones, 33 have an expected failure in CI, some for only a part. These have none: H13, T1, T3, T5, T6, T10.
+Of 98 faults and leads, 23 are fixed, 11 cannot be, 15 are no bugs, 12 are unconfirmed leads, and **37 are open**.
+Of the open ones, 34 have an expected failure in CI, some for only a part. These have none: T5, T6, T10.
 
 - A row is **open** while any part of it is, and also if nobody has shown why that part cannot be fixed.
 - **Impossible** needs two cases with the same input that demand different answers.
@@ -79,12 +79,12 @@ Of the open ones, 33 have an expected failure in CI, some for only a part. These
 | H5 | impossible | The three disks are [those of F8](one-history.md#an-empty-disk-never-counts), in which going on loses saved fixes. | | |
 | H6 | not a bug | The wait is promised, and needed, since [nothing shows the time](measured-time.md). A real time service is untried. | | |
 | H7 | not a bug | It takes two failed machines. Alerts must wait for every shard, to equal the reference. Healthy shards then push back with `retry` once their memory is full, as promised, and lose nothing. | | |
-| H8 | open | A node whose disk alone is full [cannot start](bugs/F302-follower-uses-up-the-ballast.md). | yes | `open/F302-*.py` |
+| H8 | [fixed](bugs/F302-follower-uses-up-the-ballast.md) | A node whose disk alone is nearly full withdraws its copies, and stays up. | | |
 | H9 | lead | The peak was [89 MiB past `memory`](reservation.md), where 256 are allowed. The route model reserves nothing, but no run has shown it to take a node further. | | |
 | H10 | [fixed](bugs/K45-busy-nodes-suspect-each-other.md) | A handshake may take the 5 s that its other side allows. | | |
 | H11 | [fixed](bugs/H11-export-waits-for-a-lost-shard.md) | The export names the lost shard within seconds. | | |
 | H12 | [fixed](bugs/H12-future-timestamp-stops-the-skip.md) | The skip outlasts a future timestamp, and goes by the cluster's lateness. The wait on tansu is [that broker's](kafka.md#takeovers). | | |
-| H13 | open | A [smaller](bugs/F212-small-node-stops-ingest.md) or [returning](bugs/F127-small-node-fast-trackers.md) node can stop its shards' ingest. | yes | none |
+| H13 | open | A [smaller](bugs/F212-small-node-stops-ingest.md) or [returning](bugs/F127-small-node-fast-trackers.md) node can stop its shards' ingest. | yes | `open_h13_*`, for a smaller one |
 | H14 | open | No order gives up [a recent file that all copies have lost](bugs/H14-lost-recent-file-stops-a-shard.md). | yes | `open_h14_*` |
 
 ## Security
@@ -105,12 +105,12 @@ Of the open ones, 33 have an expected failure in CI, some for only a part. These
 
 | row | state | the reason, or what is left | listed | test |
 |---|---|---|---|---|
-| T1 | open | Slices no longer [queue behind a flood](bugs/F221-swamped-slower-after-a-restart.md), but the one whole run of `swamped` still had an alert after 14.4 s. | yes | none |
+| T1 | open | On shared cores, slices [queue behind a flood](bugs/F221-swamped-slower-after-a-restart.md). A fix was tried and undone. | yes | `open_f221_*`, for the queue |
 | T2 | open | Throughput [falls beyond the fleet's limit](bugs/N25-throughput-falls-beyond-the-limit.md), and alerts took 15 s on pinned cores. | N25, without the alerts | `open_n25_*`, for a suspected cause |
-| T3 | open | A backlog [makes timely fixes `late`](bugs/K22-backlog-makes-fixes-late.md). | yes | a script outside CI |
-| T4 | open | By POST, a paused node [holds a batch](bugs/F293-sender-behind-a-balancer.md). | yes | `open/F293-*.py` |
-| T5 | open | A large token [shares a flood's refusals](reservation.md) after a failover, or alone on the third gateway. | K27, for the failover | none |
-| T6 | open | A slice of a million events [is late](bugs/K25-large-slice-is-late.md). | yes | a script outside CI |
+| T3 | open | A backlog [makes timely fixes `late`](bugs/K22-backlog-makes-fixes-late.md). | yes | `open_k22_*` |
+| T4 | [fixed](bugs/F293-sender-behind-a-balancer.md) | Rows are sent again once later batches have overtaken them. | | |
+| T5 | open | A large token [shares a flood's refusals](reservation.md) if it is alone on the third gateway. After a failover it no longer does. | yes | none |
+| T6 | open | A slice of a million events [is late](bugs/K25-large-slice-is-late.md). | yes | a script outside CI: the simulation charges no CPU time |
 | T7 | lead | The fix [held in its one run](bugs/K26-many-nodes-on-few-machines.md) at 990 nodes, which left out the cut-off machine of the worst run. | yes |  |
 | T8 | not a bug | A shard that [gives a range away](moving-ranges.md) holds its fixes for up to 1.8 s, and an alert took 4.9 s. The promises are 3 s and 10 s. | | |
 | T9 | open | The upgrade from 0.3.0 [converts the model](bugs/K31-upgrade-converts-the-model.md) before it starts. | yes | `routes/conversion.rs` |
@@ -148,7 +148,7 @@ Each is compared with its form in 0.5.0 (`0e65cc6`), or in the commit that is na
 |---|---|---|---|
 | X1 | `burst`, `overload`, `swamped` | As strict as in 0.5.0, with a gap | CI judges no scenario with pinned cores by time. It must run these with `--timed`, as expected failures while F221 is open. |
 | X2 | scenarios with two faults; `full-load` | As strict, with a gap | The timed promises allow one fault. CI still has nothing at the brief's load. |
-| X3 | CI's open bugs | Restored in part | CI runs `open/`, and fails on a pass or a crash. The scripts of K22, K25, K27 and F50 in `stress/` are still left out. The last two pass, and belong in `fixed/`. |
+| X3 | CI's open bugs | Restored in part | CI runs `open/`, and fails on a pass or a crash. K22 and K27 now have tests in Rust. The four scripts in `stress/` need the machine to themselves, and are still left out, so nothing in CI shows K25, or measures F50's real memory. |
 | X4 | `releases.rs` | Restored in part | 0.6.0 has its folder. The check of routes still compares five slices in which nothing drives. It needs a trip. |
 | X5 | `disks`, `losses`, `stories`, `clocks`, `timelines` | As strict | They give `trust-disk` where restarts meet an empty disk, as F8 demands. |
 | | `random_faults`, `crowded_faults`, `lose_data` | **Weaker** | A single fault gets no operator. Amid overlapping ones, a node that asks for `trust-disk` 30 s after an emptied disk gets it. That must happen only if another copy has restarted. |
@@ -158,7 +158,7 @@ Each is compared with its form in 0.5.0 (`0e65cc6`), or in the commit that is na
 | X8 | F246's U-turn | Restored in part | It was an expected failure, and `open_W11_*` is one for a truck that sets off. It lacks the U-turn: fixes at 35, 25 and 140 m, 15 s apart. |
 | | `a_convoy_that_is_outside_its_zone…`; `the_first_day_does_not_begin_again…`; `first_alerts` | Restored | Triage has both tests again, and its corpus counts false guard alerts. |
 | X9 | K13's test | As strict | The old one was an expected failure, which any number of alerts satisfied. The new one allows 1 to 3. |
-| X10 | `one_node_that_is_well_within_its_headroom…` | **Weaker** | It has 44 reports, and 0.5.0 saved 50. The 50 must return, as an expected failure while the reservation refuses them. |
+| X10 | `one_node_that_is_well_within_its_headroom…` | Restored | The 50 reports that 0.5.0 saved are the expected failure `open_h13_*`. |
 | X11 | `a_single_copy_becomes_three…`; `like_machines_get_like_loads` | Restored | Both check the spread of leads again. |
 | X12 | `a_full_node_tells_a_sender…` | Restored | It has its limit of 120 s again. |
 | X13 | F215's, F249's, F250's; `an_odd_row_costs_no_other` | As exact, for a narrower rule | They cannot be restored without F75. See L15. |

@@ -133,6 +133,24 @@ fn one_node_that_is_well_within_its_headroom_stops_no_fixes() {
     });
 }
 
+/// Release 0.5.0 saved all 50 reports.
+#[test]
+#[should_panic(expected = "H13")]
+fn open_h13_a_small_node_stops_no_fixes_that_its_two_peers_have_room_for() {
+    let refused = run_all(0..1, async |seed| {
+        let (cluster, mut refused) = (Cluster::found_with_a_small_node(seed, 2_400_000).await, 0);
+        cluster.servers[2].memory_bytes.store(2_400_000 + (128 << 20), Relaxed);
+        sleep(seconds(3.0)).await;
+        for _ in 0..50 {
+            let verdicts = report(&cluster, 0..2_000).await;
+            refused += verdicts.iter().filter(|it| **it != Verdict::Saved).count();
+            sleep(seconds(0.05)).await;
+        }
+        refused
+    });
+    assert_eq!(refused, [0], "H13");
+}
+
 /// The gateway is over its memory with both peers, or only they are.
 #[test]
 fn a_light_token_is_served_while_memory_is_full_and_a_flood_is_not() {
