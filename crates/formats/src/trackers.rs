@@ -450,9 +450,12 @@ impl<'a> Request<'a> {
     fn report(&self, now_ms: Option<Millis>, options: &ReadOptions, unit: SpeedUnit) -> Report {
         let mut digits = itoa::Buffer::new();
         let mut fields = Fields::all(|field| self.texts[field as usize].as_bytes(), self.in_utc);
+        let mut options = Cow::Borrowed(options);
         if let Some(now_ms) = now_ms.filter(|_| self.texts[Field::Time as usize].is_empty()) {
             fields.set(Field::Time, digits.format(now_ms).as_bytes());
+            options.to_mut().time_format = None;
         }
+        let options = &*options;
         let (id, id_fault) = self.id(options);
         let has_two_ids = id_fault.is_some();
         let vehicle = check_vehicle(id.as_bytes()).map(|()| Vehicle::new(id));

@@ -140,6 +140,7 @@ fn options(query: &str) -> Result<ReadOptions, String> {
                 let metres = value.parse().map_err(|_| "accuracy_m_max must be a whole number")?;
                 options.accuracy_m_max = Some(metres);
             }
+            "satellites_min" | "time_format" | "date_order" if value.is_empty() => {}
             "satellites_min" => {
                 let count = value.parse().map_err(|_| "satellites_min must be from 0 to 255")?;
                 options.satellites_min = Some(count);

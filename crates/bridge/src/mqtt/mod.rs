@@ -81,9 +81,16 @@ impl Bridge {
 
     /// Keeps looking for files of the spool, since the bridge that this one replaces may stop only later.
     async fn inherit(&self) -> Result<Infallible> {
+        let resume = || self.intake.borrow_mut().resume(&self.options.topics);
+        resume()?;
+        let mut is_failing = false;
         loop {
-            self.intake.borrow_mut().resume(&self.options.topics)?;
             sleep(RECONNECT_PAUSE).await;
+            let resumed = resume();
+            if let (Err(error), false) = (&resumed, is_failing) {
+                eprintln!("cannot look for spooled messages: {error:#}");
+            }
+            is_failing = resumed.is_err();
         }
     }
 

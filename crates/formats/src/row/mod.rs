@@ -15,7 +15,7 @@ use jiff::tz::TimeZone;
 pub(crate) use key_use::KeyUse;
 pub(crate) use names::{
     Chosen, Field, InUtc, Mapping, Mark, VAGUE, is_wanted, leads_to_wanted, looks_required,
-    simplify,
+    may_name_a_time, simplify,
 };
 pub use stranded::{Stranded, UNDATED_UNTIL_MS};
 

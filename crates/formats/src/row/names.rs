@@ -275,6 +275,14 @@ pub(crate) fn looks_required(path: &str) -> bool {
     Field::REQUIRED.iter().any(|field| field.usual_rank(&last).is_some())
 }
 
+/// Whether a key could be that of the row's time, as `seen_at`, `gpsDate` or `ts` could.
+pub(crate) fn may_name_a_time(name: &str) -> bool {
+    let plain = simplify(name);
+    Field::Time.usual_rank(&plain).is_some()
+        || ends_with_any(name, "_at At _ts")
+        || ["time", "date"].iter().any(|word| plain.contains(word))
+}
+
 fn plain_chars(name: &str) -> impl Iterator<Item = char> {
     name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase)
 }

@@ -17,7 +17,7 @@ use super::plain_json::PlainObjects;
 use super::{ROW_BYTES_MAX, after_marks, split_line};
 use crate::ReadOptions;
 use crate::refusal::{Cause, Fault};
-use crate::row::{Field, Fields, Mapping, Rows};
+use crate::row::{Field, Fields, Mapping, Rows, may_name_a_time};
 
 /// An object's keys and unparsed values, in order.
 #[derive(Default)]
@@ -304,9 +304,8 @@ impl<'a> Parser<'a> {
                 !matches!(fault.cause, Cause::Rivals(Field::Vehicle) | Cause::Undeclared);
             let vehicle = vehicle.ok().filter(|_| is_known).unwrap_or_default();
             fields.set(Field::Vehicle, vehicle.as_bytes());
-            let is_unread =
-                |at: &usize| Field::ALL.iter().all(|it| mapping.column(*it) != Some(*at));
-            let unread = (0..values.len()).filter(is_unread).map(|at| value_text(values[at]));
+            let unread = self.object.members().filter(|(key, _)| may_name_a_time(key));
+            let unread = unread.map(|(_, raw)| value_text(raw));
             match fields.is_old_by(unread, self.options) {
                 true => self.rows.refuse_losing(fields.alarms(), fault.among(keys())),
                 false => self.rows.refuse_of(&fields, self.options, fault.among(keys())),

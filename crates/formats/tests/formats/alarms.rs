@@ -223,7 +223,8 @@ fn an_old_alarm_whose_time_has_an_unknown_key_is_not_dated_now() {
         (format!(r#"{at},"seen_at":"2020-06-01 12:00:00","odometer":120500"#), false),
         (format!(r#"{at},"seen_at":{now_s},"installed":{old_s}"#), true),
         (format!(r#"{at},"odometer":120500,"sim":4915112345678"#), true),
-        (format!(r#""installed":{old_s}"#), true),
+        (format!(r#"{at},"phone":"01701234567","installed":{old_s}"#), true),
+        (format!(r#""installed_at":{old_s}"#), true),
     ] {
         let body = format!(r#"[{{"vehicle":"a","alarm":"sos",{members}}}]"#);
         assert_eq!(are_kept(BodyFormat::JsonArray, &body), [is_kept], "{body}");
@@ -248,4 +249,17 @@ fn a_row_without_a_header_is_read_alone_as_it_is_beside_others() {
     let fates = rows.map(|it| read("vehicle,time,lat,lon,alarm", it));
     let with_commas = read("vehicle,time,lat,lon", "t;1780315200,5;50,1;8,1");
     assert_eq!((fates, with_commas), ([Some((1, 1)), Some((1, 1)), None], Some((0, 0))));
+}
+
+#[test]
+fn a_request_without_a_time_is_dated_now_whatever_the_format_of_times() {
+    for format in ["s", "us", "%y%m%d%H%M%S"] {
+        let options =
+            ReadOptions { time_format: Some(format.parse().unwrap()), ..Default::default() };
+        let reports = trackers::osmand("id=t&lat=50&lon=8&alarm=sos", None, b"", NOON_MS, &options);
+        assert!(
+            matches!(reports[..], [Report::Position { fix, .. }] if fix.time_ms == NOON_MS),
+            "{reports:?}"
+        );
+    }
 }
