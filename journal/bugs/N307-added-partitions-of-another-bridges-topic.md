@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** The leader deals out partitions from `krafka`'s cache, which it renewed only for its own topics.
 
-**Fix.** The cache drops a topic that has not been used for 1.5 s, so the leader asks anew. To watch every topic in the cache was ruled out, since it may hold all of a shared Kafka's.
+**Fix.** The cache drops a topic that has not been used for 1.5 s, so the leader asks anew. That alone failed when the topic grew just after a rebalance, so a member now waits 3 s before it joins again. To watch every topic in the cache was ruled out, since it may hold all of a shared Kafka's.
 
 **Test.** `tests/known-bugs/bridge/fixed/N307-*.py`, the tester's script, which failed without the fix.
 
-**Cost.** A topic that grows within about 2 s of another rebalance can still be dealt out from memory.
+**Cost.** New partitions are read 3 s later.

@@ -18,7 +18,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::stalls::Stalls;
-use super::{LAYOUT_AGE_MAX, Patience, persist, reader};
+use super::{LAYOUT_AGE_MAX, LAYOUT_MEMORY, Patience, persist, reader};
 use crate::RECONNECT_PAUSE;
 
 /// Longer than a group waits for a dead member.
@@ -110,6 +110,8 @@ impl Member {
             sleep(2 * LAYOUT_AGE_MAX).await;
             let layout = Layout::wait_for(consumer, topics).await;
             if !layout.leaders.keys().eq(known.leaders.keys()) {
+                // By then, a leader that reads other topics has forgotten the old number.
+                sleep(2 * LAYOUT_MEMORY).await;
                 return "the number of partitions has changed";
             }
             if !layout.brokers.is_superset(&known.brokers) {

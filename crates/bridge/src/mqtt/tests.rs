@@ -334,3 +334,17 @@ async fn open_t15_a_stuck_shard_makes_no_others_fix_late_behind_a_window_of_32()
     assert!(sent > 1_000, "the bridge has stopped after {sent}");
     assert_eq!(sent, 5_000, "T15");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_running_bridge_outlasts_a_spool_that_cannot_be_listed() {
+    let folder = tempfile::tempdir().unwrap();
+    let spool = folder.path().join("spool");
+    let script = async |mut listener: Listener| {
+        let mut peer = listener.accept(ACCEPTED).await;
+        std::fs::write(&spool, "no folder").unwrap();
+        sleep(3 * RECONNECT_PAUSE).await;
+        peer.publish([1], "a").await;
+        assert_eq!(peer.acknowledged(1, Duration::ZERO).await, [1]);
+    };
+    assert_eq!(run(&["sound"], Some(&spool), script).await.unwrap(), 1);
+}

@@ -30,7 +30,8 @@ impl Telling {
     /// Raises the alert, at the best of these positions and those that it was given before.
     pub fn raise(&mut self, round: &mut Round, known: impl Iterator<Item = Fix>) {
         let Fix { time_ms, point, .. } = self.fix;
-        let known = known.filter(|it| it.time_ms <= time_ms + round.settings.gap_ms_max);
+        // An earlier one wins, and is sought as far back as a later one may lie ahead.
+        let known = known.filter(|it| it.time_ms <= time_ms + LOOK_BACK_MS);
         let distance = |it: &Fix| (it.time_ms > time_ms, it.time_ms.abs_diff(time_ms));
         self.near = known.chain(self.near).min_by_key(distance);
         let (place, whence) = match (self.fix.is_unplaced(), self.near) {

@@ -377,3 +377,27 @@ fn open_N162_a_press_without_gps_that_is_over_an_hour_late_has_its_place() {
     let entries = run(&mut truck(4_100, [(4_000, unplaced(100, "sos"))]), 4_020, true);
     assert_eq!(entries[0].assessment.raised_at, Some(fix_at(100).point), "N162");
 }
+
+#[test]
+#[should_panic(expected = "N345")]
+fn open_n345_a_press_that_is_sent_again_with_later_fixes_is_a_repeat() {
+    let sos = placed(100, "sos");
+    let backlog = (110..280).step_by(10).map(|s| (281, fix_at(s)));
+    let rows = [(100, sos), (281, sos)].into_iter().chain(backlog);
+    assert_eq!(course(&run(&mut truck(101, rows), 3_000, true)), "A.", "N345");
+}
+
+#[test]
+fn a_press_from_before_any_position_is_shown_at_one_that_came_with_it() {
+    let rows = [unplaced(100, "sos"), fix_at(200)].map(|it| (300, it));
+    let entries = run(&mut truck(0, rows), 400, true);
+    assert_eq!(entries[0].assessment.raised_at, Some(fix_at(200).point));
+}
+
+#[test]
+#[should_panic(expected = "N347")]
+fn open_n347_a_second_press_of_a_clock_that_stands_ahead_is_raised() {
+    let sos = Fix { time_ms: fix_at(3_700).time_ms, ..placed(100, "sos") };
+    let entries = run(&mut truck(0, [(100, sos), (1_000, sos)]), 3_000, true);
+    assert_eq!(course(&entries), "A.A.", "N347");
+}

@@ -1,0 +1,14 @@
+# N345: an SOS that is sent again after a dead spot is raised again
+
+State: open
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A tracker missed its answer, and sent the SOS again three minutes later with newer positions. A second `guard.started` came. N192's fix brought this.
+
+**Cause.** Only positions from before the last close show that a clock runs.
+
+**Fix.** [One attempt](../experiments/repeat-beside-later-fixes.patch) counted the slice's own positions, and passed the test. But a press is told before its close, and a position after that would take it back.
+It would also hide a second press in a garage just before the truck drives out. A fix needs to know which rows came together.
+
+**Test.** `open_n345_*`, in `triage/tests/corpus/alarms.rs`.
