@@ -6,7 +6,7 @@ use convoy_triage::{IncidentId, IncidentKind};
 
 use super::Board;
 use crate::Dispatch;
-use crate::vehicles::last_seen::{self, LastSeen};
+use crate::vehicles::last_seen::{self, Fixes, LastSeen};
 
 fn unlocated(board: &mut Board) -> Vec<IncidentId> {
     let found = board.iter().filter(|(_, it)| {
@@ -21,7 +21,8 @@ fn unlocated(board: &mut Board) -> Vec<IncidentId> {
 /// Searches for one truck at a time. A search that fails or is unfinished goes on in the next call.
 pub(super) async fn read(dispatch: &Dispatch) -> Result<()> {
     for id in dispatch.board.work(unlocated).await? {
-        let place = match last_seen::find(dispatch, &id.vehicle).await {
+        // A board that has followed the truck has seen no late fixes.
+        let place = match last_seen::find(dispatch, &id.vehicle, Fixes::Timely).await {
             Ok(LastSeen::At(tracks)) => tracks.values().flatten().last().map(|it| it.point),
             Ok(LastSeen::Never) => None,
             Ok(LastSeen::NotSince(_)) | Err(_) => continue,

@@ -28,10 +28,18 @@ const LEAD_MS: Millis = 90_000;
 const TIME_MAX: Duration = Duration::from_secs(3);
 const VEHICLES_KEPT: usize = 256;
 
-/// A time in which a vehicle has no fix.
+/// Which fixes count.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fixes {
+    Timely,
+    LateToo,
+}
+
+/// A time in which a vehicle has no such fix.
 #[derive(Clone)]
 struct Gap {
     vehicle: Vehicle,
+    fixes: Fixes,
     from_ms: Millis,
     until_ms: Millis,
     /// Whether a fix lies just before it.
@@ -67,14 +75,23 @@ pub enum LastSeen {
     Never,
 }
 
-pub async fn find(dispatch: &Dispatch, vehicle: &Vehicle) -> Result<LastSeen, ApiError> {
+pub async fn find(
+    dispatch: &Dispatch,
+    vehicle: &Vehicle,
+    fixes: Fixes,
+) -> Result<LastSeen, ApiError> {
     let service = &*dispatch.service;
     // A slow clock would hide the latest fixes. But a cluster that has no time can still be read.
     service.learn_time().await.ok();
     let (now_ms, charter, began) = (service.now_ms(), service.charter()?, Instant::now());
     let read = async |from_ms, until_ms| {
-        let read = service.whole_tracks(vec![vehicle.clone()], from_ms, until_ms);
-        let mut tracks = Tracks::from_iter(dispatch.history.in_turn(read).await?.tracks);
+        let (history, asked) = (&dispatch.history, vec![vehicle.clone()]);
+        let mut tracks = Tracks::from_iter(match fixes {
+            Fixes::Timely => history.in_turn(service.tracks(asked, from_ms, until_ms)).await?,
+            Fixes::LateToo => {
+                history.in_turn(service.whole_tracks(asked, from_ms, until_ms)).await?.tracks
+            }
+        });
         tracks.retain(|_, fixes| !fixes.is_empty());
         Ok::<_, ApiError>(tracks)
     };
@@ -88,10 +105,12 @@ pub async fn find(dispatch: &Dispatch, vehicle: &Vehicle) -> Result<LastSeen, Ap
     // Retention goes by when a fix was received.
     let oldest_ms = charter.settings.start_of(oldest) - LATE_AGE_MS_MAX;
     let (from_ms, until_ms) = (now_ms - RECENT_MS[2], now_ms - RECENT_MS[1]);
-    let mut gap = Gap { vehicle: vehicle.clone(), from_ms, until_ms, follows_fix: false };
-    let known = dispatch.gaps.0.lock().iter().find(|it| it.vehicle == *vehicle).cloned();
+    let mut gap = Gap { vehicle: vehicle.clone(), fixes, from_ms, until_ms, follows_fix: false };
+    let is_same = |it: &Gap| it.vehicle == *vehicle && it.fixes == fixes;
+    let known = dispatch.gaps.0.lock().iter().find(|it| is_same(it)).cloned();
     if let Some(known) = known.filter(|known| known.until_ms >= from_ms)
-        && !dispatch.history.in_turn(known.may_be_filled(service)).await?
+        && (fixes == Fixes::Timely
+            || !dispatch.history.in_turn(known.may_be_filled(service)).await?)
     {
         gap = Gap { until_ms, ..known };
     }
@@ -111,7 +130,7 @@ pub async fn find(dispatch: &Dispatch, vehicle: &Vehicle) -> Result<LastSeen, Ap
         }
     }
     let mut gaps = dispatch.gaps.0.lock();
-    gaps.retain(|it| it.vehicle != *vehicle);
+    gaps.retain(|it| !is_same(it));
     gaps.push_front(gap);
     gaps.truncate(VEHICLES_KEPT);
     Ok(seen)

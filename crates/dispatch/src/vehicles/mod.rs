@@ -14,7 +14,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use self::last_seen::LastSeen;
+use self::last_seen::{Fixes, LastSeen};
 use crate::Shared;
 use crate::incidents::{export, replay};
 use crate::input::{Named, check_length, stamp};
@@ -111,11 +111,12 @@ pub async fn get(
 ) -> Result<Response, ApiError> {
     let stored = caller.tenant.as_ref().map_or_else(|| checked(&id), |it| it.stored(&id))?;
     let (service, vehicles) = (&*dispatch.service, [stored]);
-    let (tracks, unseen_since) = match last_seen::find(&dispatch, &vehicles[0]).await? {
-        LastSeen::At(tracks) => (tracks, None),
-        LastSeen::NotSince(time_ms) => (Tracks::new(), Some(stamp(time_ms))),
-        LastSeen::Never => (Tracks::new(), None),
-    };
+    let (tracks, unseen_since) =
+        match last_seen::find(&dispatch, &vehicles[0], Fixes::LateToo).await? {
+            LastSeen::At(tracks) => (tracks, None),
+            LastSeen::NotSince(time_ms) => (Tracks::new(), Some(stamp(time_ms))),
+            LastSeen::Never => (Tracks::new(), None),
+        };
     let (rules, last) =
         (dispatch.rules.current(service).await?, tracks.values().flatten().last().copied());
     let tags = rules.tags.of(&vehicles[0]);

@@ -8,7 +8,7 @@ use convoy_core::Millis;
 use convoy_core::evidence::{Ask, Evidence, resting_part};
 
 use super::scene::Scene;
-use super::{Inquiry, LOOK_BACK_MS};
+use super::{Guard, Inquiry, LOOK_BACK_MS};
 use crate::machine::Round;
 use crate::places::DAY_MS;
 use crate::state::State;
@@ -21,6 +21,15 @@ const SOUGHT_MAX: usize = 64;
 /// Where a search goes on that has reached an instant. Those of many slices then share their hours.
 pub fn next_hour_ms(reached_ms: Millis) -> Millis {
     reached_ms + (-reached_ms).rem_euclid(LOOK_BACK_MS)
+}
+
+impl Guard {
+    /// Shows what the search has found to the plans of a scene, which may be new.
+    pub(super) fn secure_where_it_rests(&mut self, scene: &Scene) {
+        if !self.rest.is_empty() {
+            self.secured.exit(&Scene { track: &self.rest, ..*scene });
+        }
+    }
 }
 
 impl Round {
@@ -50,15 +59,15 @@ impl State {
         for vehicle in &ask.vehicles {
             let Some(guard) = self.guards.edit(vehicle) else { continue };
             let found = evidence.tracks.get(vehicle).map_or(&[][..], |it| it);
-            let track = resting_part(found, |it| it.time_ms);
-            guard.unsought_ms = match track.last() {
-                None => Some(ask.times_ms.start).filter(|it| now_ms - it < SLEEP_MS_MAX),
-                // The hour's start may have cut its last fixes.
-                Some(last) => Some(last.time_ms + 1)
-                    .filter(|it| track.len() == found.len() && *it < ask.times_ms.end),
-            };
+            let all = [found, &guard.rest].concat();
+            let track = resting_part(&all, |it| it.time_ms);
+            // The hour's start may have cut its last fixes.
+            let may_be_cut = !found.is_empty() && track.len() == all.len();
+            guard.unsought_ms = Some(ask.times_ms.start)
+                .filter(|it| (track.len() < 2 || may_be_cut) && now_ms - it < SLEEP_MS_MAX);
+            guard.rest = track.to_vec();
             let all_plans = plans.get(vehicle).map_or(&[][..], |it| it);
-            guard.secured.exit(&Scene { round, all_plans, now_ms, track });
+            guard.secure_where_it_rests(&Scene { round, all_plans, now_ms, track });
             guard.unsought_ms.take_if(|_| guard.secured != Default::default());
         }
     }

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use convoy_core::evidence::Evidence;
 use convoy_core::{Fix, Millis, Vehicle};
 
+use super::asleep::SLEEP_MS_MAX;
+use super::corridor::Returns;
 use super::dark::DARK_MS_DEFAULT;
 use super::inquiry::LOOK_BACK_SLICES;
 use super::plan::Plan;
@@ -28,6 +30,7 @@ struct Findings {
     kept: Vec<(Rule, Option<Fix>)>,
     /// The first breach of each rule since. If that is already over, the next slice ends its alert.
     breaches: Vec<(Rule, Finding)>,
+    returns: Returns,
 }
 
 impl Findings {
@@ -70,7 +73,8 @@ impl Guard {
         let gap = Scene { track: earlier, ..*scene };
         found.note(&gap, Rule::Dark, self.contact.dark(&gap));
         self.contact.hear(fix);
-        found.note(scene, Rule::Corridor, scene.corridor());
+        let detour = self.detours.follow(scene, true, &mut found.returns);
+        found.note(scene, Rule::Corridor, detour);
         found.note(scene, Rule::Exit, self.secured.exit(scene));
         let is_first = !self.has_past && earlier.len() < 2;
         found.note(scene, Rule::Leap, self.trace.leap(scene, is_first));
@@ -102,11 +106,8 @@ impl Guard {
 
         // Plans and zones change between fixes too, but a fix from before a plan does not break it.
         self.visits.leave(end);
-        for (rule, finding) in
-            [(Rule::Corridor, end.corridor()), (Rule::Exit, self.secured.exit(end))]
-        {
-            found.note(end, rule, finding.filter(|it| matches!(it, Kept)));
-        }
+        self.detours.follow(end, false, &mut found.returns);
+        found.note(end, Rule::Exit, self.secured.exit(end).filter(|it| matches!(it, Kept)));
         found.note(end, Rule::Leap, self.trace.leaps.is_empty().then_some(Kept));
         found.note(end, Rule::Frozen, track.last().and_then(|it| self.trace.frozen(it)));
         found.note(end, Rule::Stop, self.trace.stop(end));
@@ -170,14 +171,24 @@ impl State {
         }
         let mut found = Findings { open: round.patrol.broken(vehicle), ..Findings::default() };
         let former_ms = self.former_slice.map(|it| round.settings.end_of(it));
-        let will_secure = |it: &Arc<Plan>| !it.secure_zones.is_empty() && now_ms < it.span_ms.end;
-        guard.unsought_ms.take_if(|_| !seen.is_empty() || !plans.iter().any(will_secure));
+        let detours =
+            Vec::from_iter(round.patrol.open(vehicle, Subject::Guard(Rule::Corridor)).cloned());
+        guard.detours.adopt(detours.iter().map(|it| it.born));
+        guard.unsought_ms.take_if(|it| !seen.is_empty() || now_ms - *it >= SLEEP_MS_MAX);
+        if !past.is_empty() {
+            guard.rest = Default::default();
+        }
+        guard.secure_where_it_rests(&end);
         let sleeper =
             guard.unsought_ms.filter(|_| end.plans().any(|it| !it.secure_zones.is_empty()));
         guard.take_slice(&end, former_ms, &mut found);
 
         for id in entries.iter().filter(|it| !guard.visits.sustain(it.born)) {
             self.end_breach(round, id, SilenceEnd::LeftZone, track.last());
+        }
+        for id in detours.iter().filter(|it| !guard.detours.sustain(it.born)) {
+            let why = SilenceEnd::Kept(Rule::Corridor);
+            self.end_breach(round, id, why, found.returns.get(&id.born));
         }
         found.kept.iter().for_each(|(rule, at)| self.clear(round, vehicle, *rule, at.as_ref()));
         guard.limited.retain(|it| round.patrol.is_told(vehicle, *it));

@@ -10,6 +10,7 @@ pub mod asleep;
 mod behind;
 pub mod calls;
 mod check;
+mod corridor;
 mod crossing;
 mod dark;
 mod erased;
@@ -52,11 +53,14 @@ pub struct Guard {
     unheard_since: Option<Slice>,
     /// If it has not been found, the instant before which its past has yet to be read.
     unsought_ms: Option<Millis>,
+    /// The last fixes that this search has found, until it is heard again.
+    rest: Vec<Fix>,
     /// Whether two of its fixes have been seen.
     has_past: bool,
     contact: dark::Contact,
     /// Fixes that the next slice's evidence lacks, and that may decide a crossing or a leap.
     clues: Vec<Fix>,
+    detours: corridor::Detours,
     secured: fence::Secured,
     visits: fence::Visits,
     trace: track::Trace,
@@ -136,7 +140,8 @@ impl Patrol {
 
     /// Whether an open alert tells of any breach of a rule.
     fn is_told(&self, vehicle: &Vehicle, rule: Rule) -> bool {
-        !matches!(rule, Rule::Entry | Rule::Leap) && self.broken(vehicle).contains(&rule)
+        !matches!(rule, Rule::Corridor | Rule::Entry | Rule::Leap)
+            && self.broken(vehicle).contains(&rule)
     }
 
     /// Counts a stop or a dark tracker.

@@ -79,14 +79,7 @@ impl<'a> Scene<'a> {
     }
 
     /// It must keep to one of the service's corridors, and to one of its tenant's.
-    pub fn corridor(&self) -> Option<Finding> {
-        match [false, true].map(|of_tenant| self.corridor_of(of_tenant)) {
-            [breach @ Some(Broken(..)), _] | [_, breach @ Some(Broken(..))] => breach,
-            [of_service, of_tenant] => of_service.and(of_tenant),
-        }
-    }
-
-    fn corridor_of(&self, of_tenant: bool) -> Option<Finding> {
+    pub fn corridor(&self, of_tenant: bool) -> Option<Finding> {
         let plans = self.plans().filter(|it| it.is_tenants == of_tenant);
         let corridors = || plans.clone().filter_map(|it| it.corridor.as_ref());
         let Some(width_m) = corridors().map(|it| it.width_m).min() else { return Some(Kept) };

@@ -10,13 +10,17 @@ use crate::stage::{Story, in_words, off, seeds};
 use crate::{NEVER, forbidding, motorway};
 
 fn play(story: &Story, local: &Local) -> Vec<Entry> {
+    play_erased_at(850_000, story, local)
+}
+
+fn play_erased_at(erased_ms: i64, story: &Story, local: &Local) -> Vec<Entry> {
     let (settings, mut all) = (Settings::default(), Vec::new());
     let mut machine = Machine::new(&settings, -1, Default::default(), Seed::default());
     for slice in 0..story.length_s / 10 {
-        let rules = Arc::new((story.orders)(0));
+        let rules = Arc::new((story.orders)(settings.close_of(slice) / 1_000));
         let input = Input { events: &[], settings, rules, intake: Intake::Open };
         let (next, found) = machine.run(input, |ask| Evidence {
-            erased_ms: (slice >= 80).then(|| ("v0".into(), 850_000)).into_iter().collect(),
+            erased_ms: (slice >= 80).then(|| ("v0".into(), erased_ms)).into_iter().collect(),
             ..local.fixes.answer(&settings, ask)
         });
         machine = next;
@@ -35,6 +39,13 @@ fn an_alarm_without_a_position_is_not_placed_by_an_erased_fix() {
         let alarm = play(&story, &local).into_iter().rfind(|it| it.raised.is_some()).unwrap();
         assert!(format!("{alarm:?}").contains("its place is unknown"), "{alarm:?}");
     }
+}
+
+#[test]
+fn a_sleepers_yard_is_forgotten_only_if_its_fixes_there_are_erased() {
+    let story = crate::stolen_asleep(Default::default());
+    let play = |at_ms| in_words(&play_erased_at(at_ms, &story, &story.record(0, true)));
+    assert_eq!([-900_000, 850_000].map(play), ["exit", ""]);
 }
 
 #[test]

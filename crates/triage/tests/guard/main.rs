@@ -129,6 +129,25 @@ fn a_detour_leaves_the_corridor_and_comes_back() {
 }
 
 #[test]
+fn the_corridors_of_the_service_and_of_a_tenant_each_have_their_alert() {
+    let along = |north_m| {
+        let line = [[0.0, north_m], [44_000.0, north_m]].map(place);
+        planned(&[], |it| it.corridor = Some(Corridor::new(&line, 400)))
+    };
+    let detour = [(0, 0, 0), (100, 2_000, 0), (160, 2_000, 700), (220, 2_500, 0), (900, 9_000, 0)];
+    for (of_service, of_tenant, owed) in [
+        (0.0, -9_000.0, "corridor corridor /corridor"),
+        (-9_000.0, 0.0, "corridor corridor /corridor"),
+        (0.0, 0.0, "corridor /corridor"),
+    ] {
+        let orders = Orders { tenants_plan: along(of_tenant).plan, ..along(of_service) };
+        Story::new(400, way(&detour), orders).gives(owed);
+    }
+    let both = Orders { tenants_plan: along(900.0).plan, ..along(900.0) };
+    Story::new(400, motorway(), both).then(200, along(900.0)).gives("corridor");
+}
+
+#[test]
 fn a_lonely_stop_is_raised_unless_the_truck_has_never_driven() {
     Story::new(1_400, halting(), watched()).gives("stop");
     let parked = Story::new(1_100, way(&[(0, 0, 0)]), watched());
@@ -242,6 +261,50 @@ fn a_truck_that_has_slept_for_hours_before_its_plan_may_not_leave() {
             assert_eq!(in_words(&found), owed, "{last_s} s, seed {seed}");
         }
     }
+}
+
+/// It sleeps in the yard from 100 s on, which is secured at 9,000 s, and wakes outside.
+fn stolen_asleep(from_8_000_s: Orders) -> Story {
+    let stolen = off(100, 9_640, way(&[(9_600, 0, 0), (10_600, 10_000, 0)]));
+    let story = Story::new(9_800, stolen, Orders::default());
+    story.then(8_000, from_8_000_s).then(9_000, securing("yard"))
+}
+
+#[test]
+fn a_sleeper_may_not_leave_whatever_guarded_it_before() {
+    let elsewhere =
+        planned(&[("port", [-900, 0, -800, 90])], |it| it.secure_zones = vec!["port".into()]);
+    for seed in 0..6 {
+        let play = |before| in_words(&stolen_asleep(before).play(seed, seed % 2 == 1));
+        assert_eq!([watched(), elsewhere.clone()].map(play), ["exit"; 2], "seed {seed}");
+    }
+}
+
+fn stolen_asleep_with(seed: u64, add: impl Fn(&mut Local)) -> String {
+    let story = stolen_asleep(Orders::default());
+    let mut local = story.record(seed, true);
+    add(&mut local);
+    in_words(&Vec::from_iter((0..980).flat_map(|it| story.take(&mut local, it))))
+}
+
+#[test]
+fn a_lone_fix_does_not_end_the_search_for_a_sleeper() {
+    for (seed, (east_m, owed)) in
+        (0..6).flat_map(|seed| [(0.0, "exit"), (400.0, "")].map(|it| (seed, it)))
+    {
+        let fix = Fix::new(4_000_000, place([east_m, 0.0]));
+        assert_eq!(stolen_asleep_with(seed, |it| it.fixes.add(b"v0", [(fix, fix.time_ms)])), owed);
+    }
+}
+
+#[test]
+#[should_panic(expected = "N351")]
+#[allow(non_snake_case)]
+fn open_N351_late_fixes_show_that_a_sleeper_had_left_before_its_plan() {
+    let fixes = [700_000, 710_000].map(|it| Fix::new(it, place([400.0, 0.0])));
+    let add =
+        |local: &mut Local| fixes.iter().for_each(|it| local.fixes.add_kept(b"v0", *it, 900_000));
+    assert_eq!(stolen_asleep_with(0, add), "", "N351");
 }
 
 #[test]

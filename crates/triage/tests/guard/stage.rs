@@ -40,6 +40,7 @@ pub struct Orders {
     /// Other vehicles that are watched.
     pub colleagues: Vec<Vehicle>,
     pub plan: Option<Plan>,
+    pub tenants_plan: Option<Plan>,
     /// Each with its western, southern, eastern and northern edge, by name.
     pub zones: Vec<(&'static str, [i32; 4])>,
     pub weights: Weights,
@@ -59,7 +60,9 @@ impl Rules for Orders {
     }
 
     fn plans(&self) -> Arc<Plans> {
-        Arc::new(self.plan.iter().map(|it| ("v0".into(), vec![Arc::new(it.clone())])).collect())
+        let of_tenant = self.tenants_plan.clone().map(|it| Plan { is_tenants: true, ..it });
+        let all = Vec::from_iter(self.plan.clone().into_iter().chain(of_tenant).map(Arc::new));
+        Arc::new(Plans::from_iter((!all.is_empty()).then(|| ("v0".into(), all))))
     }
 
     fn words(&self, _: &str) -> [&str; 2] {
