@@ -28,11 +28,11 @@ One was weaker, and has been mended. No existing fault scenario's limits, timing
 | known bugs' `run`, `cluster_kit.py`, `.ci/run` | open bugs must show in three tries; crashes give 2 | expected failures | Stricter; a fixed bug still has one try |
 | open scripts of N61, N62, N87 | deleted | N61 and N87 are fixed; N62 has an expected failure in Rust | Acceptable: other tests are named for all three |
 
-The two tests in `api/tests/http/tenants.rs` that N139 changed, and the seeding that C19 moved in `routes.test.js`, came after this review.
+The two tests in `api/tests/http/tenants.rs` that N139 changed, and the seeding that C19 moved in `routes.test.js`, are in the last review below.
 
 ## From `265b65e6` to `98969248`
 
-A model that wrote none of these changes read each, and compared each deleted script with its successor. It did not run them. The commits from `04de5b1a` to `265b65e6` are in neither review.
+A model that wrote none of these changes read each, and compared each deleted script with its successor. It did not run them.
 No fault scenario's limits, timing, workload or seed changed, nor any release's folder. Every deleted script has a successor.
 
 ### Weaker
@@ -78,3 +78,53 @@ No fault scenario's limits, timing, workload or seed changed, nor any release's 
 | L11 | `a_setting_that_is_due_later_is_kept_*` | Covers the cause. No test steps the clocks between two orders |
 | N77; N155 | `core/src/nearby.rs`; `kafka/tests.rs` | As strict; the second has 200 topics, not 60 |
 | N94, N95, N96 | `routes/tests/routes/trackers.rs` | Stricter: more cases, and no miss is allowed |
+
+## From `04de5b1a` to `265b65e6`, and from `98969248` to `6780df11`
+
+A model that wrote none of these changes read the changes to existing tests, and the files of the bugs named under "Labels". It ran only the expected failures of N161, N200, K45 and N25.
+No scenario of `convoy-faults` changed. The scripts that moved from `open` to `fixed` are unchanged, but for N234's.
+
+### Weaker
+
+| test | change | verdict |
+|---|---|---|
+| `open_n200_*` | its successor compares the groups at the latest slice, not at the reader's last event | **Weaker:** the reader is wrong until the restart. The old test is back beside it |
+| script of N234 | `groups.restarted` counts as an end; `lost_slices` must rise | **Weaker** for a receiver that follows 0.6.0's manual. That is a known issue, with no expected failure |
+| `a_press_of_a_stuck_clock_*` | is `each_press_of_an_unset_clock_counts`; a retry after 1 s now raises the alert anew | **Reversed:** a doubled press in place of a hidden one. Two new `open_N161_*` keep the old demand |
+| api `a_node_with_a_fast_clock_*` | the new token must work; its expiry is not checked | **Weaker,** since N139 undid half of N37's fix. Such a token lasts too long again, with no expected failure |
+| `busy.rs`, `slack.rs`; three tests of net; one each of `lag.rs` and `shard/machine.rs` | deleted or cut with the fix that was undone | K45 and N25 are open. Their expected failures went too, and have returned |
+| detect `tracks.rs` | five expected slacks rise to the new least one | As exact, but the rule is looser: it reports some groups that last only 150 s |
+
+### The others
+
+| test | change | verdict |
+|---|---|---|
+| `open_n218_*` | asked for 409; the tenant gets 200, and its destination waits | Sound: one successor checks who is firm, and the other the alerts |
+| `open_n45_*` | plain; it waits 20 s, not 1, and the fake states its `history_local` | As strict: the stuck readers hang for 60 s |
+| `open_N185_*` | plain, with the real stand-in | Stricter: three zones, and other presses must count |
+| expected failures of N65, N95, N146, N162, N180, N189, N190, N192, N197, N220, and one of N161 | are plain tests | As strict or stricter; each keeps its case. N189's looser twin is gone |
+| routes `world_for` | delays are not capped | Stricter |
+| `tests/kafka/check.py` | the first bridge has a node that answers 503, where it had none | Same assertions. A bridge without a node now leaves its group, which has its own test |
+| history `a_file_has_the_first_*` | a repeated alarm stays in the file | As exact; the rule changed |
+| cli `routes.rs` | the declared truck is a tenant's | As exact, but no plain destination now goes through its failover |
+| formats `an_old_alarm_whose_time_*` | a key `installed` is `installed_at`; one more case | As strict. But only keys that are named like times now show that an alarm is old |
+| cli `traffic.rs` | a limit of 120 s | Stricter |
+| W3's script | `groups.restarted` is required, and has no members | Stricter |
+| `restored.rs` | drops journal files that only the backup had | Right: a restore replaces only `data/` |
+| triage `the_stories_are_told_apart` | counts the guard's alerts too, but for two stories | Stricter; the limits stay |
+| browser `triage.test.js` | the convoy meets again at 390 s, was 330 | Outdated: a group lingers longer (G8) |
+| browser `changes.test.js` | a cleared route moves `from`; drafts are cleared before a plan | As exact |
+| rosters in tests; placement; accuracies; cli `alarms.rs`; other browser tests | more assertions | Stricter |
+| fakes, the stand-in broker, the models of links and admission, `seed` in `routes.test.js` | shared code, and settings that are off by default; the broker keeps to a fetch's limit | As strict |
+
+### Labels
+
+| bug | label at the review | verdict |
+|---|---|---|
+| N200 | fixed | Partly: see above |
+| N65 | fixed, within a limit | Partly: a truck that leaves before the search has found it raises no `exit` |
+| N95 | fixed | Not with `rejudge_slices` 0, by its author's account |
+| N161, N192 | the rest is impossible | Sound: a retry and a second press have the same bytes |
+| N128 | the rest is impossible | Sound for repeating the erasure. A warning at every such restore is possible |
+| S6 | impossible | Sound, given the API of 0.6.0 |
+| G11 | impossible | Shown only where one member leaves. The argument does not cover a group whose members all scatter |

@@ -286,6 +286,23 @@ fn a_reader_that_has_passed_slices_which_are_published_anew_is_left_with_no_grou
     });
 }
 
+#[test]
+#[should_panic(expected = "N200")]
+fn open_n200_a_reader_that_has_passed_a_slice_is_told_that_it_was_published_anew() {
+    static AGREES: AtomicBool = AtomicBool::new(false);
+    run_all(0..1, async |seed| {
+        let (feed, cluster) = publish_twice(seed).await;
+        let (node, last) = (cluster.node(0).unwrap(), feed.last().unwrap().slice);
+        let restart =
+            node.feed(Some(last - 1), seconds(1.0)).await.unwrap().losses.restart_by(last);
+        let mut roster = Roster::default();
+        feed.iter().for_each(|it| roster.apply(&it.events));
+        roster.groups.retain(|id, _| Some(id.born) >= restart);
+        AGREES.store(roster == *node.groups(Some(last)).await.unwrap().1, Relaxed);
+    });
+    assert!(AGREES.load(Relaxed), "N200: the reader has other groups than the cluster");
+}
+
 /// The delays strike the advance, the release, the adoption and the record of it.
 #[test]
 fn shards_start_empty_in_the_middle_of_a_handover() {

@@ -267,6 +267,22 @@ fn two_presses_of_an_unset_clock_within_a_minute_both_count() {
     assert_eq!(heard([(100, blind), (160, blind)]), "A+.");
 }
 
+#[test]
+#[should_panic(expected = "N161")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N161_a_retried_press_of_an_unset_clock_counts_once() {
+    let blind = Fix { time_ms: 946_684_800_000, ..unplaced(0, "sos") };
+    assert_eq!(heard([100, 101, 160, 400, 410, 2_000].map(|s| (s, blind))), "A+.A.", "N161");
+}
+
+#[test]
+#[should_panic(expected = "N161")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N161_a_last_row_that_is_sent_again_after_minutes_raises_nothing() {
+    let rows = [100, 400].map(|s| (s, placed(100, "sos")));
+    assert_eq!(course(&run(&mut truck(101, rows), 3_000, true)), "A.", "N161");
+}
+
 /// The last is the same to the cluster as a second cut.
 #[test]
 #[should_panic(expected = "N161")]
