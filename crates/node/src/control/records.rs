@@ -139,7 +139,7 @@ impl Call for ReadRecords {
     async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<Vec<Record>> {
         let control = node.leading()?;
         if self.prefix.starts_with(Record::TOKEN_PREFIX) && node.known_charter().is_ok() {
-            node.histories.of(CONTROL)?.require_replayed(&node.histories)?;
+            node.histories.of(CONTROL)?.require_revocations(&node.histories)?;
         }
         control.replica.read_barrier().await?;
         let state = control.machine.state.lock();

@@ -4,6 +4,7 @@
 //! not take back. The control log's has the revoked tokens.
 //! [`super::lineage`] reads it. `journal/erasure-outlasts-a-restore.md` gives the reasons.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,7 @@ use super::HistoryNode;
 use super::bucket::{ask, is_listed, require};
 use super::read::{HEAD_START, holders};
 use super::remote::INTERVAL;
+use super::resume::{ASKED_AT_ONCE, ask_each};
 use super::{History, Job};
 use crate::codec::{decode_stored, encode};
 use crate::rpc::{Call, Result, Tagged, unavailable};
@@ -49,12 +51,21 @@ async fn write_on_disk(
     group: GroupId,
     entries: Vec<JournalEntry>,
 ) -> Result<()> {
-    let (folder, own) = (folder(node, group)?, node.view()?.cluster);
+    let own = node.view()?.cluster;
+    add_to_disk(node, group, entries.into_iter().map(|it| (own, it)).collect()).await
+}
+
+async fn add_to_disk(
+    node: &HistoryNode,
+    group: GroupId,
+    entries: Vec<(Timeline, JournalEntry)>,
+) -> Result<()> {
+    let folder = folder(node, group)?;
     let write = node.env.disk.run(move |disk| {
         [ROOT, &folder].into_iter().try_for_each(|path| disk.create_folder(path))?;
         let present = disk.list(&folder)?;
-        for entry in entries {
-            let name = entry.file_name(own);
+        for (timeline, entry) in entries {
+            let name = entry.file_name(timeline);
             if present.binary_search(&name).is_err() {
                 if let JournalEntry::Since(_) = entry {
                     disk.sync_folder(&folder)?;
@@ -74,9 +85,39 @@ async fn write_on_disk(
 /// What each copy of a log does for the journal. Only shards have erasures.
 pub(super) async fn keep(node: &HistoryNode, history: &History) {
     if history.group == CONTROL {
-        renew_lease(node).await;
+        tokio::join!(renew_lease(node), copy_revocations(node, history));
     } else if history.is_shard(node).is_ok_and(|is_shard| is_shard) {
         mirror_on_disk(node, history).await;
+    }
+}
+
+/// No log has the revocations, so a disk that is new or was down takes them from each member's journal.
+async fn copy_revocations(node: &HistoryNode, history: &History) {
+    let mut heard = BTreeSet::new();
+    loop {
+        if let (Ok(view), Ok(holders), Ok(_)) =
+            (node.view(), holders(node, CONTROL), node.known_charter())
+        {
+            let members = view.topology.by_address().into_keys();
+            let left = members.filter(|at| !heard.contains(*at) && !node.is_down(at));
+            let some = Vec::from_iter(left.take(ASKED_AT_ONCE).cloned());
+            let (disks, journals): (BTreeSet<_>, Vec<_>) =
+                ask_each(node, &some, &ReadJournal(CONTROL)).await.into_iter().unzip();
+            let mut news = Journal::from_iter(journals.into_iter().flatten());
+            news.retain(|(_, it)| matches!(it, JournalEntry::Revoked(_) | JournalEntry::Owner));
+            let has_most = |it: &BTreeSet<_>| {
+                2 * holders.iter().filter(|at| it.contains(*at)).count() > holders.len()
+            };
+            let all = &heard | &disks;
+            let vouch = (has_most(&all) && !has_most(&heard))
+                .then_some((view.cluster, JournalEntry::Since(0)));
+            if !disks.is_empty() {
+                let entries = news.into_iter().chain(vouch).collect();
+                let outcome = add_to_disk(node, CONTROL, entries).await.map(|()| heard = all);
+                history.note_trouble(Job::DiskJournal, outcome.err().map(|it| it.to_string()));
+            }
+        }
+        node.next_tick(INTERVAL).await;
     }
 }
 

@@ -22,7 +22,7 @@ use super::journal::{Stored, founded_as};
 use super::logs::{CountAge, RevokeAgain};
 use super::machine::commit;
 use super::remote::{INTERVAL, SWEEP_EVERY, has, has_any};
-use super::resume::NOT_REPEATED;
+use super::resume::{AWAITS_STORE, NOT_REPEATED};
 use super::{History, Job};
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::topology::CONTROL;
@@ -35,6 +35,12 @@ pub const SLICE_NOTE: &str = "backup-slice-1";
 pub const RESTORED_NOTE: &str = "restored-as-1";
 pub(super) const FENCED: &str =
     "a restore of this cluster has taken over its objects; stop one of the two clusters";
+const TOKENS_WAIT: &str = "this restore takes no issued token and no sign-in until the object store \
+    tells which were revoked. If that is gone, give `convoy admin take-over --without-lease`, and revoke them again";
+
+fn awaits_store(node: &HistoryNode, lineage: &Lineage) -> bool {
+    node.env.remote.is_some() && lineage.unheard.values().any(|it| *it == AWAITS_STORE)
+}
 
 impl History {
     /// Fails from a restore, or the loss of a majority, until the erasures and revocations that the log has
@@ -44,6 +50,15 @@ impl History {
             return Ok(());
         }
         Err(Fault::Elsewhere(None))
+    }
+
+    /// The control log's [`Self::require_replayed`], which also fails while revocations may be in a silent store.
+    pub fn require_revocations(&self, node: &HistoryNode) -> Result<()> {
+        self.require_replayed(node)?;
+        match awaits_store(node, &self.catalog().lineage) {
+            true => Err(unavailable(TOKENS_WAIT)),
+            false => Ok(()),
+        }
     }
 
     fn replayed_as(&self, node: &HistoryNode) -> Result<Timeline> {
@@ -104,7 +119,13 @@ pub(super) fn warnings(
     let rehearsed = "an earlier drill on these machines has erased vehicles, which this restore still \
         has. Erase them again if that was meant, and then give `convoy admin take-over`";
     let has = |is_drills| lineage.unheard.values().any(|it| (*it == NOT_REPEATED) == is_drills);
-    let all = [(has(false), blind), (has(true), rehearsed), (has_left, left)];
+    let waits = awaits_store(node, lineage);
+    let all = [
+        (waits, TOKENS_WAIT),
+        (has(false) && !waits, blind),
+        (has(true), rehearsed),
+        (has_left, left),
+    ];
     all.into_iter().filter_map(|(holds, warning)| holds.then_some(warning))
 }
 
@@ -247,7 +268,9 @@ impl Heir<'_> {
         self.replay(journal, |it| *it == stored.own || authors.contains(it)).await?;
         self.edit(|catalog| {
             let mut lineage = catalog.lineage.clone();
-            lineage.unheard.retain(|&it, &mut bound_ms| !has_all_since(journal, it, bound_ms));
+            lineage.unheard.retain(|&it, &mut bound_ms| {
+                bound_ms != AWAITS_STORE && !has_all_since(journal, it, bound_ms)
+            });
             (lineage != catalog.lineage).then_some(Edit::Lineage(lineage))
         })
         .await?;

@@ -3,7 +3,7 @@
 //! Every node's journal has them. A log that has lost its majority serves no read that they bear on, and
 //! takes no new voter, until its leader has asked. So a restart or a new leader cannot skip that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use convoy_history::{Journal, Lineage};
 use convoy_net::Address;
@@ -55,7 +55,7 @@ pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica
             if !asked.is_empty()
                 && let Ok(heard) = heir.recall(&history.catalog().lineage, &asked).await
             {
-                unheard.retain(|at| !heard.contains(at));
+                unheard.retain(|at| !heard.disks.contains_key(at));
                 history.state.lock().recalled_in_term = Some(state.term);
             }
         }
@@ -67,20 +67,21 @@ pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica
     }
 }
 
+/// Who has answered a question for journals.
+pub(super) struct Heard {
+    pub(super) disks: BTreeMap<Address, Journal>,
+    pub(super) has_store: bool,
+}
+
 impl Heir<'_> {
-    /// Repeats what binds this log in the journals of some nodes and of the store, as far as they answer
-    /// soon. Returns the nodes that have.
-    pub(super) async fn recall(
-        &self,
-        lineage: &Lineage,
-        nodes: &[Address],
-    ) -> Result<Vec<Address>> {
+    /// Repeats what binds this log in the journals of some nodes and of the store, as far as they answer soon.
+    pub(super) async fn recall(&self, lineage: &Lineage, nodes: &[Address]) -> Result<Heard> {
         let (node, call) = (self.node, ReadJournal(self.history.group));
         let (stored, own) = (Stored::of(node, self.history.group)?, node.view()?.cluster);
         let in_store = async { timeout(HEAD_START, stored.as_ref()?.list()).await.ok()?.ok() };
         let (on_disks, in_store) = tokio::join!(ask_each(node, nodes, &call), in_store);
-        let (heard, journals): (Vec<_>, Vec<_>) = on_disks.into_iter().unzip();
-        let journal = Journal::from_iter(journals.into_iter().chain(in_store).flatten());
+        let heard = Heard { disks: on_disks.into_iter().collect(), has_store: in_store.is_some() };
+        let journal = Journal::from_iter(heard.disks.values().chain(&in_store).flatten().copied());
         let authors = authors(lineage, &journal, own);
         self.replay(&journal, |it| *it == own || authors.contains(it)).await?;
         Ok(heard)

@@ -25,6 +25,8 @@ use crate::topology::{CONTROL, Role, Topology};
 
 /// Among a lineage's `unheard`, the bound of a drill whose erasures were found. No journal vouches for it.
 pub(super) const NOT_REPEATED: Millis = Millis::MIN;
+/// Likewise, that of a timeline whose revocations only the store can have, which has not answered.
+pub(super) const AWAITS_STORE: Millis = Millis::MIN + 1;
 /// Every shard asks, so a large cluster's nodes are asked a few at a time.
 pub(super) const ASKED_AT_ONCE: usize = 16;
 
@@ -124,9 +126,17 @@ impl Heir<'_> {
                 lineage.taken = Some(Default::default());
             }
             if group == CONTROL {
-                self.recall(&lineage, &holders(node, group)?).await?;
+                // Alerts need this log, so only the tokens wait for the store.
+                let holders = holders(node, group)?;
+                let heard = self.recall(&lineage, &holders).await?;
+                lineage.unheard.retain(|&it, _| {
+                    let vouching = heard.disks.values().filter(|disk| has_all_since(disk, it, 0));
+                    stored.is_some() && !heard.has_store && 2 * vouching.count() <= holders.len()
+                });
+                lineage.unheard.values_mut().for_each(|it| *it = AWAITS_STORE);
+            } else {
+                lineage.unheard.clear();
             }
-            lineage.unheard.clear();
             return self.edit(|_| end(&lineage)).await;
         } else if is_unused(&node.view()?.topology, group) {
             let lineage = Lineage {
@@ -207,11 +217,10 @@ impl Heir<'_> {
         let (some, call) =
             (&left[..left.len().min(ASKED_AT_ONCE)], ReadJournal(self.history.group));
         if is_control {
-            let heard =
-                if some.is_empty() { Vec::new() } else { self.recall(&lineage, some).await? };
-            let is_done = heard.len() == left.len();
-            asked.extend(heard);
-            return Ok(is_done);
+            if !some.is_empty() {
+                asked.extend(self.recall(&lineage, some).await?.disks.into_keys());
+            }
+            return Ok(left.iter().all(|at| asked.contains(at)));
         }
         let (disks, journals): (Vec<_>, Vec<_>) =
             ask_each(node, some, &call).await.into_iter().unzip();

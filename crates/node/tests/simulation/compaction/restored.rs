@@ -13,7 +13,7 @@ use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Row, Store, export, files_with, found, sum};
 use crate::cluster::{Cluster, SHARDS};
@@ -689,12 +689,7 @@ fn a_restore_repeats_an_erasure_that_only_a_node_which_joins_later_knows_of() {
 #[test]
 fn a_restore_brings_no_revoked_token_back() {
     run_all(0..2, async |seed| {
-        let mut story = Story::new(seed).await;
-        let node = story.original.node(0).unwrap();
-        issue(&*node, &[1, 2], None).await;
-        story.images = back_up(&story.original, "with-tokens").await;
-        revoke(&*node, 1).await;
-        sleep(seconds(10.0)).await;
+        let story = story_of_a_revocation(seed).await;
         let restored = if seed == 0 {
             story.restore_in_place().await;
             story.original
@@ -702,6 +697,58 @@ fn a_restore_brings_no_revoked_token_back() {
             story.restore_elsewhere(seed + 100, true).await
         };
         assert_eq!(tokens(&*restored.node(0).unwrap()).await, [2]);
+    });
+}
+
+/// Of the backup's tokens 1 and 2, the first has been revoked since.
+async fn story_of_a_revocation(seed: u64) -> Story {
+    let mut story = Story::new(seed).await;
+    let node = story.original.node(0).unwrap();
+    issue(&*node, &[1, 2], None).await;
+    story.images = back_up(&story.original, "with-tokens").await;
+    revoke(&*node, 1).await;
+    sleep(seconds(10.0)).await;
+    story
+}
+
+/// The second has a store, which is dead and need not be waited for.
+#[test]
+fn a_revocation_outlasts_the_replacement_of_each_disk_and_a_restore() {
+    run_all(0..2, async |seed| {
+        let story = story_of_a_revocation(seed).await;
+        let cluster = &story.original;
+        for server in 0..3 {
+            cluster.crash(server);
+            cluster.servers[server].disk.wipe();
+            cluster.start(server).await;
+            sleep(seconds(5.0)).await;
+            cluster.until("there are three copies", Cluster::is_redundant).await;
+        }
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6));
+        story.restore_in_place().await;
+        assert_eq!(tokens(&*cluster.node(0).unwrap()).await, [2]);
+    });
+}
+
+#[test]
+fn tokens_wait_for_the_store_of_a_restore_on_new_machines_or_for_a_takeover() {
+    run_all(0..2, async |seed| {
+        let story = story_of_a_revocation(1).await;
+        (0..3).for_each(|server| story.original.crash(server));
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6));
+        let cluster = story.restore_elsewhere(seed + 100, true).await;
+        let node = cluster.node(0).unwrap();
+        assert_eq!(timeout(seconds(30.0), tokens(&*node)).await.ok(), None);
+        let warnings = node.status().await.unwrap().warnings;
+        assert!(warnings.iter().any(|it| it.contains("takes no issued token")), "{warnings:?}");
+        if seed == 0 {
+            story.store.config_mut(|config| config.wait_list_per_call = seconds(0.0));
+            assert_eq!(tokens(&*node).await, [2]);
+        } else {
+            let waiver = Order::TakeOver { without_lease: true, accept_loss: false };
+            order(&cluster, waiver).await.unwrap_err();
+            assert!(tokens(&*node).await.contains(&2));
+        }
     });
 }
 
