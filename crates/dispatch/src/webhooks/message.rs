@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::assessed::Latest;
 use super::memory::Entry;
 use super::policy::Notice;
+use super::voided;
 use crate::rules::Rules;
 use crate::triage::ranking::Ranking;
 use convoy_triage::{Assessment, Bygone, Silence};
@@ -175,9 +176,20 @@ impl Writer<'_> {
     }
 
     pub fn of_restart(&self, losses: &Losses, slice: Slice) -> Message {
-        let of_no_vehicle = IncidentId::from(&GroupId { born: slice, vehicle: Vehicle::default() });
-        let data = restart::data(&self.charter.settings, losses, slice);
-        self.message(of_no_vehicle, (slice, restart::KEY.into()), data, None)
+        self.of_no_vehicle(
+            slice,
+            restart::KEY,
+            restart::data(&self.charter.settings, losses, slice),
+        )
+    }
+
+    pub fn of_restore(&self, slice: Slice) -> Message {
+        self.of_no_vehicle(slice, voided::KEY, voided::data(&self.charter.settings, slice))
+    }
+
+    fn of_no_vehicle(&self, slice: Slice, key: &str, data: Value) -> Message {
+        let incident = IncidentId::from(&GroupId { born: slice, vehicle: Vehicle::default() });
+        self.message(incident, (slice, key.into()), data, None)
     }
 
     pub fn of_silence(&self, assessment: &Assessment, silence: Silence, now: Slice) -> Message {

@@ -20,6 +20,7 @@ mod runner;
 mod send;
 mod state;
 pub mod tenants;
+mod voided;
 
 use std::collections::HashMap;
 use std::sync::Arc;

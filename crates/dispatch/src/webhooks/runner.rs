@@ -21,6 +21,7 @@ use super::message::{Message, Writer};
 use super::policy::{Judge, Notice, members_in};
 use super::rosters::Rosters;
 use super::state::{State, order};
+use super::voided;
 use crate::Dispatch;
 use crate::board::Board;
 use crate::losses::{exact_groups, next_with_groups};
@@ -260,6 +261,7 @@ impl<'a> Runner<'a> {
         self.roster = None;
         self.assessed = Assessed::load(service, self.charter.settings, oldest).await?;
         let rules = self.dispatch.rules.current(service).await?;
+        self.void_forgotten(&rules, oldest).await?;
         let memory = self.memory_at(&rules, oldest, true).await?;
         tracing::warn!(webhook, lost_slices, "undelivered alerts have expired or are lost");
         self.state.progress.lost_slices += lost_slices;
@@ -317,6 +319,7 @@ impl<'a> Runner<'a> {
     async fn take(&mut self, rules: &Arc<Rules>, events: Arc<SliceEvents>) -> Result<()> {
         let (slice, first_index) = (events.slice, self.losses.first_index(events.slice));
         self.assessed.reach(&*self.dispatch.service, slice).await?;
+        self.void_forgotten(rules, slice).await?;
         let (mut notices, mut memory) = self.judge(rules, &events).await?;
         let progress = &mut self.state.progress;
         if progress.after.slice < slice {
@@ -355,6 +358,25 @@ impl<'a> Runner<'a> {
         self.state.progress.lost_slices +=
             self.assessed.lost_among(slice..=slice).max(self.losses.count_among(slice..=slice));
         self.state.advance(&memory, Cursor::after_slice(slice));
+        Ok(())
+    }
+
+    /// Tells of each restore that the endpoint passes on its way into this slice.
+    async fn void_forgotten(&mut self, rules: &Rules, slice: Slice) -> Result<()> {
+        let ends = [EventType::GroupEnded, EventType::RouteEnded, EventType::PaceEnded];
+        let (types, after) = (&self.endpoint.filter.types, self.state.progress.after);
+        if !types.is_empty() && !ends.iter().any(|it| types.contains(it)) {
+            return Ok(());
+        }
+        let writer = Writer { charter: &self.charter, rules, assessed: &self.assessed.latest };
+        for first in voided::among(&self.delivery.descent, after.slice + 1..=slice) {
+            // What the original foretold of that slice is voided too, and so must be told again.
+            let told = self.state.memory().told.iter();
+            let foretold = told.filter(|(id, it)| id.group().is_none() && it.since == Some(first));
+            let mut message = writer.of_restore(first);
+            message.receipt.learnt.extend(foretold.map(|(id, _)| Memory::default().entry(id)));
+            self.delivery.deliver(&mut self.state, &mut [message].into_iter()).await?;
+        }
         Ok(())
     }
 

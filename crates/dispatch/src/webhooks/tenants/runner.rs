@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use super::super::delivery::{RETRY_GAP_FIRST, back_off};
 use super::super::runner::first_readable;
 use super::super::send::{Failure, Sender};
+use super::super::voided;
 use super::parked::{self, Parked};
 use super::{Endpoint, HEAD_KEY, Head, PREFIX, PROGRESS_KEY, Place, Progress};
 use crate::{Dispatch, store};
@@ -193,6 +194,7 @@ impl Follower {
         if let Some(known) = &mut known {
             known.select(service, &mut events).await?;
         }
+        self.add_restores(&mut events, through)?;
         self.deliver(&events).await;
         if let Some(known) = &mut known {
             // If this fails, the next page saves it, or finds that another coordinator has come between.
@@ -201,6 +203,18 @@ impl Follower {
         *parked = known;
         self.place.lock().lost_slices += lost_slices;
         Ok(through)
+    }
+
+    /// Puts in word of each restore that the endpoint passes on its way through a slice.
+    fn add_restores(&self, events: &mut Vec<TenantEvent>, through: Slice) -> Result<()> {
+        let (Shared { descent, dispatch, .. }, after) = (&*self.shared, self.place.lock().after);
+        for first in voided::among(descent, after.slice + 1..=through) {
+            let data = voided::data(&dispatch.service.charter()?.settings, first);
+            let (cursor, json) = (Cursor::after_slice(first - 1), data.to_string().into());
+            let event = TenantEvent { cursor, json, kind: None, was: None, is_last: false };
+            events.insert(events.partition_point(|it| it.cursor.slice < first), event);
+        }
+        Ok(())
     }
 
     fn reach(&self, cursor: Cursor) {
@@ -216,6 +230,9 @@ impl Follower {
     async fn skip_expired(&self, after: Cursor) -> Option<Slice> {
         let through = first_readable(&self.shared.dispatch, after.through()).await.ok()?;
         let lost_slices = Some(through - after.through()).filter(|it| *it > 0)?;
+        let mut restores = Vec::new();
+        self.add_restores(&mut restores, through).ok()?;
+        self.deliver(&restores).await;
         tracing::warn!(tenant = %self.tenant, lost_slices, "undelivered alerts have expired");
         self.place.lock().lost_slices += lost_slices;
         Some(through)
@@ -246,10 +263,12 @@ impl Follower {
         let sender = Sender::new(url, secret, ca.as_deref()).map_err(failure)?;
         while let [TenantEvent { cursor, json, .. }, rest @ ..] = events {
             let data: Value = serde_json::from_slice(json).map_err(failure)?;
-            let timeline = shared.descent.timeline_of(cursor.slice);
-            let key =
-                cursor.index.map_or(convoy_api::restart::KEY.into(), |_| data["index"].to_string());
-            let id = format!("{timeline}_{}_{}_{key}", self.tenant, cursor.slice);
+            let (slice, key) = match cursor.index {
+                Some(_) => (cursor.slice, data["index"].to_string()),
+                None if data["type"] == voided::TYPE => (cursor.slice + 1, voided::KEY.into()),
+                None => (cursor.slice, convoy_api::restart::KEY.into()),
+            };
+            let id = format!("{}_{}_{slice}_{key}", shared.descent.timeline_of(slice), self.tenant);
             let body =
                 json!({ "type": data["type"], "timestamp": data["slice_end"], "data": data });
             let body = body.to_string();
