@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Millis;
-use convoy_history::Revocation;
+use convoy_history::{JournalEntry, Revocation};
 use convoy_service::{FOURTH_VERSION, Record, RecordChange};
 use jiff::Timestamp;
 use serde::Deserialize;
@@ -19,9 +19,12 @@ use super::{Command, ControlCopy, ControlNode};
 use crate::history::journal;
 pub use crate::history::logs::RevokeAgain;
 use crate::rpc::{Call, Result};
+use crate::topology::CONTROL;
 
 /// A silent node holds up a revocation no longer. The journals are written all the same.
 const JOURNAL_WAIT_MAX: Duration = Duration::from_millis(250);
+/// Likewise a silent store, which leaves the call time to be logged.
+const STORE_WAIT_MAX: Duration = Duration::from_secs(1);
 /// So many hex digits of a token's hash name it in the journal.
 const DIGITS: usize = 32;
 
@@ -59,6 +62,12 @@ pub(super) async fn write_down(
     let Some(charter) = charter.filter(|_| !revoked.is_empty()) else { return };
     // No one clock can close a slice early.
     let passed_ms = charter.real_ms(charter.settings.close_of(*control.machine.published.borrow()));
+    let entries = Vec::from_iter(revoked.iter().copied().map(JournalEntry::Revoked));
+    let store = async {
+        for entry in entries {
+            journal::try_to_store(&node.histories, CONTROL, entry).await;
+        }
+    };
     let (histories, (done, is_done)) = (node.histories.clone(), oneshot::channel());
     node.spawn(async move {
         if let Err(fault) = journal::spread_revocations(&histories, revoked, passed_ms).await {
@@ -66,7 +75,7 @@ pub(super) async fn write_down(
         }
         done.send(()).ok();
     });
-    timeout(JOURNAL_WAIT_MAX, is_done).await.ok();
+    _ = tokio::join!(timeout(JOURNAL_WAIT_MAX, is_done), timeout(STORE_WAIT_MAX, store));
 }
 
 impl Call for RevokeAgain {

@@ -116,8 +116,8 @@ pub(super) fn warnings(
     let left = "erased fixes remain in the objects of the cluster that this one was restored \
         from. If that is gone, `convoy admin take-over` deletes them";
     let has_left = lineage.has_left_fixes && node.env.remote.is_some();
-    let rehearsed = "an earlier drill on these machines has erased vehicles, which this restore still \
-        has. Erase them again if that was meant, and then give `convoy admin take-over`";
+    let rehearsed = "an earlier drill on these machines has erased vehicles or revoked tokens, which this \
+        restore still has. Erase or revoke them again if that was meant, and then give `convoy admin take-over`";
     let has = |is_drills| lineage.unheard.values().any(|it| (*it == NOT_REPEATED) == is_drills);
     let waits = awaits_store(node, lineage);
     let all = [

@@ -21,6 +21,7 @@ use crate::topology::Role;
 
 impl History {
     /// Whether this copy has outlived its majority, and has not asked for the journals since.
+    /// A restored log asks as it resumes. Its catalog shows whether it has, so new voters need not wait.
     pub fn awaits_recall(&self, node: &HistoryNode) -> bool {
         let (Some(replica), Ok(view)) = (node.replica(self.group), node.view()) else {
             return false;
@@ -30,6 +31,7 @@ impl History {
             && state.voters.contains_key(&node.id)
             && topology.charter.is_some()
             && !matches!(topology.role(self.group), Some(Role::Partition(_)))
+            && self.is_resumed(node)
             && self.state.lock().recalled_in_term != Some(state.term)
     }
 }

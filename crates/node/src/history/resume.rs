@@ -77,6 +77,16 @@ fn is_unused(topology: &Topology, log: GroupId) -> bool {
     shard >= maps.founders && maps.past.iter().all(|(it, _)| it.to != shard)
 }
 
+/// The drills that have revoked further tokens in a journal of the control log.
+fn revoking_drills(lineage: &Lineage, journal: &Journal, own: Timeline) -> Vec<(Timeline, Millis)> {
+    let authors = &authors(lineage, journal, own) | &[own].into();
+    let is_left = |entry| {
+        matches!(entry, JournalEntry::Revoked(_))
+            && authors.iter().all(|it| !journal.contains(&(*it, entry)))
+    };
+    journal.iter().filter(|it| is_left(it.1)).map(|it| (it.0, NOT_REPEATED)).collect()
+}
+
 /// A log's journals on some disks, and in the store if that is to be asked.
 async fn gather(
     node: &HistoryNode,
@@ -134,6 +144,8 @@ impl Heir<'_> {
                     stored.is_some() && !heard.has_store && 2 * vouching.count() <= holders.len()
                 });
                 lineage.unheard.values_mut().for_each(|it| *it = AWAITS_STORE);
+                let on_disks = heard.disks.into_values().flatten().collect();
+                lineage.unheard.extend(revoking_drills(&lineage, &on_disks, own));
             } else {
                 lineage.unheard.clear();
             }

@@ -752,6 +752,35 @@ fn tokens_wait_for_the_store_of_a_restore_on_new_machines_or_for_a_takeover() {
     });
 }
 
+#[test]
+fn a_revocation_is_in_the_store_by_its_answer_unless_that_is_silent() {
+    run_all(1..2, async |seed| {
+        let story = Story::new(seed).await;
+        let node = story.original.node(0).unwrap();
+        issue(&*node, &[1, 2, 3, 4], None).await;
+        for count in 1..=3 {
+            revoke(&*node, count).await;
+            let keys = story.keys_of("journal").await;
+            assert_eq!(keys.iter().filter(|it| it.contains(".revoked.")).count(), count as usize);
+        }
+        story.store.config_mut(|config| config.wait_put_per_call = seconds(1e6));
+        revoke(&*node, 4).await;
+        assert!(tokens(&*node).await.is_empty());
+    });
+}
+
+#[test]
+fn a_restore_warns_of_a_token_that_an_earlier_drill_has_revoked() {
+    run_all(0..1, async |seed| {
+        let story = story_of_a_revocation(seed).await;
+        story.restore_in_place().await;
+        assert_eq!(story.original.heal().await.warnings, [""; 0]);
+        revoke(&*story.original.node(0).unwrap(), 2).await;
+        story.restore_in_place().await;
+        until_it_says(&story.original, "an earlier drill").await;
+    });
+}
+
 async fn warns_of_no_journal(cluster: &Cluster) -> bool {
     sleep(seconds(20.0)).await;
     let warnings = cluster.node(0).unwrap().status().await.unwrap().warnings;
