@@ -19,3 +19,4 @@ So it also ends a lost partition's standing groups and crowds (W2).
 **Cost.** A new type of message.
 
 **What is left.** A receiver that ignores the message keeps those groups open. An episode, silence or breach that began in the missed slices may get no end. The message only says from when on that is so.
+`tests/known-bugs/open/N234-*.py` shows it. `alerts.voided` ([N318](N318-restore-leaves-webhook-alerts-open.md)) was not tried here: shards that survive may still have such episodes open.

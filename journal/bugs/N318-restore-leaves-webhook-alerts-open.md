@@ -1,6 +1,6 @@
 # N318: after a restore, alerts that began since the backup never end at webhooks
 
-State: open
+State: partly fixed
 
 **Found by** an independent tester (a model). Release 0.6.0 does the same.
 
@@ -8,7 +8,12 @@ State: open
 
 **Cause.** A restore cannot know what its original has sent.
 
-**Fix.** None has been tried. [`groups.restarted`](N234-stale-control-log-alerts-never-end.md) does not fit, since the backup's groups go on.
-It would take a message at the takeover, which voids the alerts that began after the backup's slice.
+**Fix.** Each endpoint, a tenant's too, gets `alerts.voided` before the first slice after the backup. It ends by their slice the alerts that the original has sent since.
+An alert that the backup had foretold of that slice is sent again, which no test covers. The backup is the same whichever alerts came after it, so it cannot name them.
 
-**Test.** `tests/known-bugs/open/N318-*.py`.
+**Test.** `tests/known-bugs/cluster/fixed/N318-*.py`. Its receiver now heeds that message.
+
+**Cost.** A new type of message.
+
+**What is left.** A receiver that ignores the message keeps those alerts open. Backups of 0.6.0 and earlier do not tell their last slice, so their restores send none.
+A start from before the backup that the original released after it is not covered.

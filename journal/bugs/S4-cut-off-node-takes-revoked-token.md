@@ -25,7 +25,7 @@ A control log that has gone back answers no question about tokens until it has r
 
 **Tests.** `simulation/recall.rs`, and `a_restore_brings_no_revoked_token_back`.
 
-**Cost.** A revocation calls every node, and waits up to 250 ms for them. The store has it some seconds later. It takes effect at cluster version 4.
+**Cost.** A revocation calls every node, and waits up to 250 ms for them. It waits up to 1 s for the store. It takes effect at cluster version 4.
 
 **What is left.** The cases in which an erasure is undone too: [N128](N128-restore-on-retired-machines.md) and [N233](N233-erased-vehicle-returns-after-trust-disk.md).
 No journal has what 0.6.0 revoked. The identity provider's settings go back, as all settings do.
