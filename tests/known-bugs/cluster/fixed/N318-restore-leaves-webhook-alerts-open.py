@@ -33,4 +33,7 @@ voids = lambda name: [it["data"]["slice"] for it in receiver.messages(name) if i
 is_voided = lambda: any(it <= began for it in voids("pager"))
 has_ended = until(720 / 30, lambda: voids("acme") and (is_voided() or told()[-1] == "guard.ended"))
 is_right = has_ended and is_voided() != CONTROL and set(voids("acme")) == set(voids("pager"))
-verdict(not is_right, "the webhook has %s of slice %d; voided from %s, and at the tenant from %s" % (told(), began, voids("pager"), voids("acme")))
+verdict(
+    not is_right,
+    "the webhook has %s of slice %d; voided from %s, and at the tenant from %s" % (told(), began, voids("pager"), voids("acme")),
+)
