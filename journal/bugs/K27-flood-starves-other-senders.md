@@ -23,4 +23,6 @@ The test is `a_flood_is_refused_before_memory_is_full_and_costs_another_token_no
 That costs up to 4 kB a shard. `a_new_leader_tells_a_large_steady_token_from_a_flood` was seen to fail without it, at the first failover.
 The last 2 s are missing from the copy, so a token that only just fits can still be refused.
 
+**Expected failure.** `open_k27_a_steady_token_that_is_alone_on_its_gateway_is_spared`, in `service/src/admission/tests.rs`. It shows that such a token is not light, and has no flood.
+
 **Script.** `tests/known-bugs/stress/K27-flood-starves-other-tokens.py` floods a node of 256 MiB with one token, beside 8,000 fixes a second of another. It now passes.

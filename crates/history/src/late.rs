@@ -109,7 +109,9 @@ impl Sieve {
                 is_repeat: false,
             };
             candidates.extend(track.iter().map(candidate));
-            candidates.sort_by_key(|it| (it.fix.time_ms, it.fix.point));
+            candidates.sort_by_key(|it| (it.fix.time_ms, it.fix.point, it.rank, it.fix.alarms));
+            // Of copies with one rank, none is the earlier one that would strike the rest.
+            candidates.dedup_by(|it, kept| it.rank == kept.rank && it.fix.repeats(&kept.fix));
         }
     }
 
@@ -236,6 +238,21 @@ mod tests {
                 }
                 assert_eq!(passed, Vec::from_iter(new.iter().map(|it| sent[*it])));
             }
+        }
+    }
+
+    /// N354
+    #[test]
+    fn of_an_alarms_copies_that_were_received_together_one_passes_the_sieve() {
+        const NOW_MS: Millis = 1_780_000_000_000;
+        for time_ms in [1, NOW_MS - 600_000] {
+            let sos = (Fix { alarms: Alarms::SOS, ..fix(time_ms) }, NOW_MS);
+            let plain = (fix(time_ms), NOW_MS);
+            let (file, mut sieve) = (file(&[plain, sos, sos, sos]), Sieve::default());
+            sieve.add(&archive::decode(&file).unwrap(), (0, 0), 30_000);
+            let stored = archive::decode_tracks(&file, 0).unwrap().next().unwrap().unwrap();
+            sieve.strike(&stored, &Filter { keep_from_ms: 0, erasures: Vec::new() }, Some((0, 0)));
+            assert_eq!(rows(&sieve.into_batches()[0]), [plain, sos]);
         }
     }
 

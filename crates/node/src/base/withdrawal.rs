@@ -2,11 +2,12 @@
 //!
 //! Fixes are refused only once most of a shard's disks are nearly full, and a copy must log all that the
 //! others take. So below a *floor* it withdraws: its log goes on as if this node were down. It stays if
-//! the others are short too, since no fixes come then, and an order that frees room may need its vote.
+//! the others are short too, or down, since no fixes come then, and the log needs its vote.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use convoy_net::Address;
 use convoy_replica::{NodeId, Replica};
 
 use super::BaseNode;
@@ -14,6 +15,8 @@ use super::health::{Pressure, disk_reserve_bytes};
 use crate::{Gauges, ballast};
 
 const INTERVAL: Duration = Duration::from_millis(200);
+/// After a start, a peer that has not yet been heard counts for so long as one with room.
+const FIRST_WORD_WITHIN: Duration = Duration::from_secs(5);
 pub const PROBLEM: &str = "the disk is full, so its copies take nothing more: make room, or shorten \
                            the retention and then restart this node";
 
@@ -67,11 +70,14 @@ impl BaseNode {
     /// A leader first hands over, as it does for any pressure.
     fn can_be_spared(&self, replica: &Replica) -> bool {
         let state = replica.state();
-        let has_room = |id: &&NodeId| {
-            let pressure = self.peers.pressure(**id).flatten();
-            **id != self.id && !matches!(pressure, Some(Pressure::Disk | Pressure::Inodes))
+        let serves = |&(&id, address): &(&NodeId, &Address)| {
+            let has_room = match self.peers.pressure(id) {
+                Some(pressure) => !matches!(pressure, Some(Pressure::Disk | Pressure::Inodes)),
+                None => self.started.elapsed() < FIRST_WORD_WITHIN,
+            };
+            id != self.id && has_room && !self.is_down(address)
         };
-        !state.leading && state.voters.keys().filter(has_room).count() > state.voters.len() / 2
+        !state.leading && state.voters.iter().filter(serves).count() > state.voters.len() / 2
     }
 
     /// Whether its copies had better be made elsewhere, and it should get no others.

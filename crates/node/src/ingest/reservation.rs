@@ -211,6 +211,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "N355")]
+    fn open_n355_a_flood_costs_nothing_to_a_large_token_that_began_45_s_before() {
+        let [large, _] = refusals([(9_000, 155..900), (500_000, 200..600)]);
+        assert_eq!(large.len(), 0, "N355: so many of its requests were refused");
+    }
+
+    #[test]
     fn a_steady_token_may_use_nearly_all_the_room() {
         assert_eq!(refusals([(13_000, 0..900)]), [[0; 0]]);
     }

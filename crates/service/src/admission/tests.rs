@@ -339,3 +339,13 @@ async fn open_k22_a_backlog_for_which_the_shard_has_time_makes_no_fix_late() {
     let late = requests.join_all().await.into_iter().filter(|is_in_time| !is_in_time).count();
     assert_eq!(late, 0, "K22: so many requests were late");
 }
+
+/// The flood that has filled the other nodes comes by their gateways, so this one sees nothing of it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "K27")]
+async fn open_k27_a_steady_token_that_is_alone_on_its_gateway_is_spared() {
+    let (admission, steady) = (admission(400_000), (8, 1_000, 1_000));
+    offer_while_full(&admission, steady, 300).await;
+    let (_, served) = offer_while_full(&admission, steady, 30).await;
+    assert_eq!(served, 240, "K27: only so many requests were served");
+}

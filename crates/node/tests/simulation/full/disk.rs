@@ -54,6 +54,31 @@ fn a_full_node_takes_part_if_another_is_full_too_or_it_is_restarted() {
     });
 }
 
+/// N353
+#[test]
+fn a_full_node_takes_part_for_as_long_as_another_is_down() {
+    run_all(0..4, async |seed| {
+        let (cluster, away) = (Cluster::found(seed, 3).await, seed as usize / 2 % 2);
+        let _clients = Clients::start(&cluster, seed);
+        leave_mib(&cluster, 2, 760);
+        sleep(seconds(60.0)).await;
+        if seed % 2 == 0 {
+            cluster.stop(away).await;
+        } else {
+            cluster.crash(away);
+        }
+        sleep(seconds(20.0)).await;
+        let before = cluster.until("the status is told", |_| true).await.published;
+        cluster.until("a slice is published", |it| it.published > before).await;
+        cluster.start(away).await;
+        sleep(seconds(30.0)).await;
+        let bytes = || cluster.servers[2].disk.files().values().sum::<usize>();
+        let before = bytes();
+        sleep(seconds(40.0)).await;
+        assert!(bytes() < before + 1_000, "it has not withdrawn again");
+    });
+}
+
 #[test]
 fn a_spare_machine_takes_over_a_full_nodes_copies() {
     run_all(0..1, async |seed| {
