@@ -10,7 +10,7 @@ Nothing is lost, and the cluster runs as with one machine down. The node comes b
 **Cause.** A copy must log all that its majority takes. The ballast lasts only where positions are refused, which takes two nearly full disks.
 
 **Fix** (`node/src/base/withdrawal.rs`). Below three quarters of the disk's reserve, a copy neither hears its log nor speaks to it, as long as most of the others have room. To Raft those are lost messages.
-The node stays up and says why it is not ready. The others pair up, and the coordinator moves its copies as for a dead node. It returns once it has its reserve again.
+The node stays up and says why it is not ready. The coordinator moves its copies as for a dead node. It returns once it has its reserve again.
 
 Refusing positions instead would turn the loss of a node into an outage. A first floor, at half of the reserve, was too low: no snapshot is fetched there, so the node could never learn of a shorter retention.
 

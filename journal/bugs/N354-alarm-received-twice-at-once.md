@@ -14,3 +14,5 @@ by `received`, and then by block. Of two copies that agree in both, neither was 
 **Test.** `of_an_alarms_copies_that_were_received_together_one_passes_the_sieve`, in the same file.
 
 **Cost.** None.
+
+**Limits.** Each copy of an alarm with an unset clock is still raised, as [N161](N161-stuck-clock-hides-a-second-sos.md) demands. So the sender's repeats can page twice: 10 of the 150 in one run.

@@ -103,7 +103,9 @@ impl Host {
             }
             Request::Chunk(blob, offset) => answer(self.chunk(group, blob, offset).await?),
             request => {
-                let replica = self.replica(group).filter(|it| !it.is_withdrawn());
+                // If the others missed a withdrawn replica they would pair up, and it could stand in for neither.
+                let is_probe = matches!(request, Request::Progress);
+                let replica = self.replica(group).filter(|it| is_probe || !it.is_withdrawn());
                 let replica = replica.ok_or(Refusal::NotRunning)?;
                 let work = replica.serve(from, request, body);
                 let answer = replica.context.stop.run_until_cancelled(work).await;
