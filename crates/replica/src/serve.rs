@@ -154,7 +154,9 @@ impl Replica {
     async fn serve(&self, from: (NodeId, Address), request: Request, body: Bytes) -> Answer {
         self.admit(&from)?;
         match request {
-            Request::Progress => answer(Progress { current: self.state().current }),
+            Request::Progress => {
+                answer(Progress { current: self.state().current && !self.is_withdrawn() })
+            }
             Request::Prepare => answer(self.pull(from, &body, false).await.map(drop)?),
             Request::Install => {
                 let (done, installed) = oneshot::channel();
