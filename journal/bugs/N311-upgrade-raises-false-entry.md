@@ -1,6 +1,6 @@
 # N311: the upgrade raised a second `entry`
 
-State: fixed
+State: open. Its fix caused [N356](N356-upgrade-loses-an-entry.md), and was undone.
 
 **Found by** an independent tester (a model), with a script on the real program.
 
@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** No crossing counts that lies in a slice which 0.6.0 took.
 
-**Test.** `a_zone_that_was_left_just_before_the_upgrade_*`, in `triage/tests/guard`. It was seen to fail.
+**Test.** `open_n311_*`, in `triage/tests/guard`. It was seen to fail.
 
 **Cost.** That of [N261](N261-upgrade-renames-a-told-alarm.md).

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use convoy_core::evidence::Evidence;
-use convoy_core::{Fix, Millis, Vehicle};
+use convoy_core::{Fix, Vehicle};
 
 use super::asleep::SLEEP_MS_MAX;
 use super::corridor::Returns;
@@ -87,7 +87,7 @@ impl Guard {
     }
 
     /// Takes a slice, whose end this scene is.
-    fn take_slice(&mut self, end: &Scene, former_ms: Option<Millis>, found: &mut Findings) {
+    fn take_slice(&mut self, end: &Scene, found: &mut Findings) {
         let (Scene { round, track, .. }, near) = (*end, fence::zones_near(end));
         let start_ms = round.settings.start_of(round.slice);
         let (judged, mut entry) = (track.partition_point(|it| it.time_ms < start_ms), None);
@@ -99,7 +99,7 @@ impl Guard {
             }
             self.take_fix(&scene, found);
             self.visits.leave(&scene);
-            entry = entry.or(self.visits.enter(&scene, &near, former_ms));
+            entry = entry.or(self.visits.enter(&scene, &near));
         }
         let entry = entry.zip(self.visits.words(round.slice));
         found.note(end, Rule::Entry, entry.map(|(fix, words)| Broken(fix, words)));
@@ -170,7 +170,6 @@ impl State {
             guard.trace.leaps.extend(guard.trace.step.take().map(|it| it[0]));
         }
         let mut found = Findings { open: round.patrol.broken(vehicle), ..Findings::default() };
-        let former_ms = self.former_slice.map(|it| round.settings.end_of(it));
         let detours =
             Vec::from_iter(round.patrol.open(vehicle, Subject::Guard(Rule::Corridor)).cloned());
         guard.detours.adopt(detours.iter().map(|it| it.born));
@@ -181,7 +180,7 @@ impl State {
         guard.secure_where_it_rests(&end);
         let sleeper =
             guard.unsought_ms.filter(|_| end.plans().any(|it| !it.secure_zones.is_empty()));
-        guard.take_slice(&end, former_ms, &mut found);
+        guard.take_slice(&end, &mut found);
 
         for id in entries.iter().filter(|it| !guard.visits.sustain(it.born)) {
             self.end_breach(round, id, SilenceEnd::LeftZone, track.last());

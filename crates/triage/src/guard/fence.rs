@@ -115,22 +115,13 @@ impl Visits {
     }
 
     /// Notes those of some zones that it has entered. Returns where it did, if any.
-    /// Release 0.6.0 has judged the crossings before `former_ms`.
-    pub fn enter(
-        &mut self,
-        scene: &Scene,
-        near: &[String],
-        former_ms: Option<Millis>,
-    ) -> Option<Fix> {
+    pub fn enter(&mut self, scene: &Scene, near: &[String]) -> Option<Fix> {
         let entry = |zone: &String| {
             let left_ms = self.left.iter().rfind(|it| it.0 == *zone).map(|it| it.1);
             let since = scene.track.partition_point(|it| Some(it.time_ms) <= left_ms);
             let crossing =
                 || crossing::crossing(&Scene { track: &scene.track[since..], ..*scene }, zone);
-            let counts = |it: &Fix| {
-                Some(it.time_ms) >= former_ms
-                    && is_forbidden(&Scene { now_ms: it.time_ms, ..*scene }, zone)
-            };
+            let counts = |it: &Fix| is_forbidden(&Scene { now_ms: it.time_ms, ..*scene }, zone);
             Some((zone.clone(), scene.within(zone).or_else(|| crossing().filter(counts))?))
         };
         let entries = Vec::from_iter(self.others(scene, near).filter_map(entry));

@@ -362,7 +362,8 @@ fn breaking_every_rule() -> Story {
 }
 
 #[test]
-fn a_zone_that_was_left_just_before_the_upgrade_is_not_entered_again() {
+#[should_panic(expected = "N311")]
+fn open_n311_a_zone_that_was_left_just_before_the_upgrade_is_not_entered_again() {
     let story = Story::new(300, motorway(), forbidding([600, -900, 1_200, 900]));
     for seed in stage::seeds() {
         let (mut local, ended) =
@@ -375,7 +376,7 @@ fn a_zone_that_was_left_just_before_the_upgrade_is_not_entered_again() {
         *local.machine() =
             Machine::load([postcard::from_bytes(&saved).unwrap()], Default::default());
         let entries = Vec::from_iter((ended + 1..30).flat_map(|it| story.take(&mut local, it)));
-        assert_eq!(in_words(&entries), "", "seed {seed}");
+        assert_eq!(in_words(&entries), "", "N311: seed {seed}");
     }
 }
 

@@ -1,7 +1,7 @@
 //! Gaps, noise, bursts of wild fixes, and crawls.
 
 use convoy_core::{Fix, Settings};
-use convoy_triage::{Corridor, Local};
+use convoy_triage::{Corridor, Local, Machine};
 use rand::prelude::*;
 
 use super::stage::{Orders, Story, Way, in_words, normal, off, place, seeds, way};
@@ -341,4 +341,28 @@ fn a_leap_to_where_no_truck_could_have_driven_meanwhile_is_no_return() {
 #[allow(non_snake_case)]
 fn open_N196_a_leap_to_a_false_place_within_the_trucks_reach_is_no_return() {
     assert_eq!(in_words(&leaping_twice(36_000.0).play(0, false)), "leap leap", "N196");
+}
+
+/// Release 0.6.0 raised no such crossing, so it counts as it does for a machine without a past.
+#[test]
+fn a_narrow_zone_that_is_crossed_at_the_upgrade_is_entered() {
+    let story = Story::new(300, motorway(), forbidding([2_000, -900, 2_080, 900]));
+    let mut count = 0;
+    for (seed, last) in seeds().flat_map(|seed| (8..13).map(move |it| (seed, it))) {
+        let [fresh, upgraded] = [false, true].map(|is_upgraded| {
+            let mut saved =
+                postcard::to_stdvec(&Local::new(&Default::default(), last).machine().save(true))
+                    .unwrap();
+            if is_upgraded {
+                saved.splice(saved.len() - 2.., [0; 8]);
+            }
+            let mut local = story.record(seed, false);
+            *local.machine() =
+                Machine::load([postcard::from_bytes(&saved).unwrap()], Default::default());
+            in_words(&Vec::from_iter((last + 1..30).flat_map(|it| story.take(&mut local, it))))
+        });
+        assert_eq!(upgraded, fresh, "N356: seed {seed}, slice {last}");
+        count += usize::from(!fresh.is_empty());
+    }
+    assert!(count > 0);
 }
