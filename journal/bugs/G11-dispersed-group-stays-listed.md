@@ -1,6 +1,6 @@
 # G11: a dispersed group stays listed for 80 s
 
-State: impossible
+State: open. The argument below covers one member that turns off, and not a group that scatters.
 
 **Found by** reading.
 
