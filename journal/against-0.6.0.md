@@ -47,3 +47,14 @@ In every run, the slowest alert was that of the close just after the kill. The e
 - **The cost of a long run.** The route model was still empty at the end. Four minutes say nothing of merged history, retention or slow growth in memory. The phases are shorter than those behind `docs/performance.md`, so the figures are not comparable with that page's.
 - **The cost of fixes that this load does not reach,** such as those to restores, erasures, plans, searches and Kafka. Nor were backlogs, larger fleets, a real network or any fault but one kill measured.
 - **That every event is right.** The runs had no `--verify`, so their events were not compared with the reference's.
+
+## Later fixes: `13360bf6`
+
+The same command, three runs each. That commit also had the [slack and the bounded intake](experiments/slack-and-intake.patch), which were undone afterwards. No fix was late.
+
+| | 0.6.0 | `13360bf6` |
+|---|---|---|
+| CPU a point, ns | 3,273; 2,771; 3,133 | 3,300; 3,032; 3,210 |
+| acknowledgement, p99, ms | 83; 78; 74 | 85; 80; 81 |
+| slowest alert, ms | 235; 217; 281 | 214; 223; 254 |
+| memory, MiB | 1,069; 1,055; 1,065 | 1,074; 1,092; 1,088 (**23 more**) |

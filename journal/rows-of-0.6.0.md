@@ -3,8 +3,8 @@
 A review of release 0.6.0 (`2c4ad47c`) listed the faults, leads and weak tests that its journal and manual admitted. This page gives the state of each now.
 A model that wrote none of the fixes drew it up by reading. One that wrote some has brought it up to date from the fixers' reports, without running their cases again.
 
-Of 98 faults and leads, 23 are fixed, 11 cannot be, 15 are no bugs, 12 are unconfirmed leads, and **37 are open**.
-Of the open ones, 34 have an expected failure in CI, some for only a part. These have none: T5, T6, T10.
+Of 98 faults and leads, 23 are fixed, 10 cannot be, 15 are no bugs, 12 are unconfirmed leads, and **38 are open**.
+Of the open ones, 36 have an expected failure in CI, some for only a part. These have none: T6, T10.
 
 - A row is **open** while any part of it is, and also if nobody has shown why that part cannot be fixed.
 - **Impossible** needs two cases with the same input that demand different answers.
@@ -46,7 +46,7 @@ Of the open ones, 34 have an expected failure in CI, some for only a part. These
 | G8 | open | A short break [keeps the ID](bugs/G8-short-break-gives-a-new-id.md). Wild fixes for 60 to 120 s, or a second break, still give a new one. | yes | `open_g8_*` |
 | G9 | [fixed](bugs/G9-suspect-convoy-is-muted.md) | A suspect convoy is sent, with its mark. | | |
 | G10 | [fixed](bugs/G10-placeholder-group-is-unmarked.md) | A group whose members coincide is `suspect`. | | |
-| G11 | impossible | A group that has just dispersed looks like [one that will go on](bugs/G11-dispersed-group-stays-listed.md). | yes | `open_g11_*` |
+| G11 | open | A group that one member has left looks like [one that will go on](bugs/G11-dispersed-group-stays-listed.md). That has not been shown for one that scatters. | yes | `open_g11_*` |
 | W1 | [fixed](bugs/K47-zone-crossed-unseen.md) | A crossing with a fix inside raises `entry`. | | |
 | W2 | [fixed](bugs/groups-after-start-empty.md) | A lost partition's alerts end. For groups that were never alerts, webhooks get `groups.restarted`, and no end for each. | | |
 | W3 | [fixed](bugs/W3-lost-partition-leaves-ghost-groups.md) | No index names two events. A stale last copy is [N200](bugs/N200-slices-published-twice.md). | | |
