@@ -58,3 +58,16 @@ The same command, three runs each. That commit also had the [slack and the bound
 | acknowledgement, p99, ms | 83; 78; 74 | 85; 80; 81 |
 | slowest alert, ms | 235; 217; 281 | 214; 223; 254 |
 | memory, MiB | 1,069; 1,055; 1,065 | 1,074; 1,092; 1,088 (**23 more**) |
+
+## Later fixes: `d4a8d04b`
+
+The same again. No median is above 0.6.0's range, no fix was late, and the fleet held in every run. The 38 ms of the first timing did not recur: 0.6.0 itself moved by as much.
+The write-ahead log's sweep (S9) and triage's tenures of tags (N322) came later, and are not timed.
+
+| | 0.6.0 | `d4a8d04b` |
+|---|---|---|
+| CPU a point, ns | 3,356; 3,611; 3,289 | 3,259; 3,374; 3,625 |
+| acknowledgement, p99, ms | 81; 82; 83 | 78; 79; 89 |
+| slowest alert, ms | 235; 258; 222 | 194; 233; 279 |
+| memory, healthy, MiB | 1,066; 1,062; 1,062 | 1,063; 1,055; 1,084 |
+| memory, after the kill, MiB | 1,134; 1,129; 1,169 | 1,135; 1,131; 1,142 |

@@ -1,6 +1,6 @@
 # N200: a stale last copy publishes slices a second time
 
-State: fixed
+State: partly fixed
 
 **Found by** a developer (a model), while fixing [L2](L2-stale-control-log-never-resumes.md).
 

@@ -1,6 +1,6 @@
 # N332: a new Kafka group raised old alarms as today's, if they had no usable time
 
-State: fixed where a record can be told from a live one
+State: partly fixed where a record can be told from a live one
 
 **Found by** an independent tester (a model), on the connectors.
 

@@ -1,6 +1,6 @@
 # N65: a truck that gets its plan while its tracker is off raises no `exit`
 
-State: fixed, within a stated limit
+State: partly fixed, within a stated limit
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # N95: a slow or late tracker gets no detour or halt
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model), on 0.6.0.
 

@@ -166,3 +166,12 @@ async fn only_the_actions_on_open_groups_stay_in_memory() {
         assert_eq!(found["summary"]["state"], "acknowledged");
     }
 }
+
+#[tokio::test]
+async fn a_list_does_not_pass_for_an_orders_fields() {
+    let node = Node::open().await;
+    for fields in [json!([]), json!([true, true])] {
+        json(node.request(Method::POST, "/v1/admin").json(&json!({"take_over": fields})), 400)
+            .await;
+    }
+}

@@ -1,6 +1,6 @@
 //! Keeps a token revoked when the control log goes back, by a restore or to a stale copy.
 //!
-//! Each revocation is also written to the [journal](crate::history::journal), as an erasure is.
+//! Each revocation is also written to the [journal], as an erasure is.
 
 use std::sync::Arc;
 use std::time::Duration;
