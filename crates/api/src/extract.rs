@@ -35,7 +35,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
     async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
         let refusal =
             match tokio::time::timeout(JSON_TIME_MAX, Json::from_request(request, state)).await {
-                Ok(Ok(Json(value))) => return Ok(Self(value)),
+                Ok(Ok(Json(crate::named_fields::NamedFields(value)))) => return Ok(Self(value)),
                 Ok(Err(refusal)) => refusal,
                 Err(_) => return Err(slow_body(JSON_TIME_MAX)),
             };

@@ -18,6 +18,7 @@ mod half_close;
 mod ingest;
 mod limits;
 mod metrics;
+mod named_fields;
 mod openapi;
 mod pieces;
 mod routes;

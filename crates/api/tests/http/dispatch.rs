@@ -175,3 +175,9 @@ async fn a_list_does_not_pass_for_an_orders_fields() {
             .await;
     }
 }
+
+#[tokio::test]
+async fn a_list_does_not_pass_for_a_bodys_fields() {
+    let node = Node::open().await;
+    json(node.request(Method::PUT, "/v1/priorities").json(&json!([])), 400).await;
+}
