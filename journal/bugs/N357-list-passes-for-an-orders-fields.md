@@ -4,12 +4,16 @@ State: fixed
 
 **Found by** the random requests of `scripts/check-api`.
 
-**How it showed.** `{"take_over": []}` was obeyed. Once that was mended, `PUT /v1/priorities` took `[]`.
+**How it showed.** `{"take_over": []}` was obeyed. Once that was mended, `PUT /v1/priorities` took `[]`. Once the top of every body was checked,
+a list still passed for a webhook's filter, an action, a destination, a row of tags and a zone's geometry.
 
-**Cause.** Reading from text, `serde_json` takes a list for a variant's fields, in their order.
+**Cause.** `serde_json` takes a list for the fields of a struct or variant, in their order.
 
-**Fix.** The order is read from a parsed value, which must have an object there. Every other JSON body must be an object if it is a struct. Structs nested in those are not checked.
+**Fix.** `api/src/named_fields.rs` wraps the deserializer at every depth, and gives a struct only an object. All JSON bodies but those of positions go through it,
+and so do the files of zones, plans and priorities. No wrapper can see into a tagged enum, which serde buffers, so a zone's outline is read as a struct first.
 
-**Test.** `a_list_does_not_pass_for_an_orders_fields` and `a_list_does_not_pass_for_a_bodys_fields`, in `api/tests/http/dispatch.rs`. They send the requests that failed.
+**Test.** `a_list_does_not_pass_for_*`, in `api/tests/http/dispatch.rs`. The one for nested fields was seen to fail for each of its eight bodies.
 
-**Cost.** Of a key that is given twice in an order, the last counts.
+**Cost.** A Polygon may no longer have a stray `geometry` that is none, which RFC 7946 forbids too.
+
+**Dropped.** Reading an order from a parsed value, and checking only a body's top: each mended one case. A search found no library for this, only projects' own wrappers.

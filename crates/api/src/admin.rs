@@ -45,11 +45,8 @@ pub async fn post(
     admin: Allowed<scope::Admin>,
     api: ApiState,
     headers: HeaderMap,
-    JsonBody(order): JsonBody<serde_json::Value>,
+    JsonBody(order): JsonBody<Order>,
 ) -> Result<impl IntoResponse, ApiError> {
-    // Read from text, a list would pass for an order's fields: `[true, true]` would accept a loss.
-    let order: Order =
-        serde_json::from_value(order).map_err(|it| ApiError::bad_request(it.to_string()))?;
     if let Order::Retain { seconds }
     | Order::RetainFixes { seconds }
     | Order::RetainAlerts { seconds } = order

@@ -11,6 +11,7 @@ use serde::Deserialize;
 use serde::de::{DeserializeOwned, IntoDeserializer};
 
 use crate::ApiError;
+use crate::named_fields::NamedFields;
 
 const JSON_TIME_MAX: Duration = Duration::from_secs(30);
 
@@ -35,7 +36,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
     async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
         let refusal =
             match tokio::time::timeout(JSON_TIME_MAX, Json::from_request(request, state)).await {
-                Ok(Ok(Json(crate::named_fields::NamedFields(value)))) => return Ok(Self(value)),
+                Ok(Ok(Json(NamedFields(value)))) => return Ok(Self(value)),
                 Ok(Err(refusal)) => refusal,
                 Err(_) => return Err(slow_body(JSON_TIME_MAX)),
             };

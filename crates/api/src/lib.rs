@@ -47,6 +47,7 @@ pub use error::{ApiError, ErrorBody};
 pub use extract::{JsonBody, List, Params, Time, page_limit};
 pub use feed::{Notes, TenantEvent, TenantFeed, TenantPage, TriageFeed, Triaged, restart};
 pub use limits::{Lane, Limits};
+pub use named_fields::read_json;
 pub use serve::{Stopping, serve};
 
 pub struct ApiConfig {

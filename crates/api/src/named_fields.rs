@@ -1,10 +1,19 @@
 //! `serde_json` takes a list for a struct's fields, so that `[]` would set all their defaults.
+//! JSON that people send is read through this module, which takes only an object, at any depth.
+//!
+//! It cannot see into what serde buffers: keep `flatten`, `tag` and `untagged` out of such types.
 
-use serde::de::Visitor;
-use serde::{Deserialize, Deserializer, forward_to_deserialize_any};
+use std::fmt;
 
-/// A body that must be an object if it is a struct.
-pub struct NamedFields<T>(pub T);
+use serde::de::{DeserializeSeed, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+
+/// As [`serde_json::from_slice`], but each struct must be an object.
+pub fn read_json<'de, T: Deserialize<'de>>(text: &'de [u8]) -> serde_json::Result<T> {
+    serde_json::from_slice(text).map(|NamedFields(value)| value)
+}
+
+pub(crate) struct NamedFields<T>(pub T);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for NamedFields<T> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
@@ -12,47 +21,162 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for NamedFields<T> {
     }
 }
 
-struct Strict<D>(D);
+/// A struct's visitor, without its way of reading a list.
+struct Object<V>(V);
+
+impl<'de, V: Visitor<'de>> Visitor<'de> for Object<V> {
+    type Value = V::Value;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, fields: A) -> Result<V::Value, A::Error> {
+        self.0.visit_map(Strict(fields))
+    }
+}
+
+/// Any of serde's parts. It wraps each part that it hands on, and so reaches every struct.
+struct Strict<T>(T);
+
+macro_rules! pass_requests {
+    ($($method:ident($($argument:ident: $kind:ty),*))*) => {$(
+        fn $method<V: Visitor<'de>>(self, $($argument: $kind,)* to: V) -> Result<V::Value, D::Error> {
+            self.0.$method($($argument,)* Strict(to))
+        }
+    )*};
+}
+
+type Name = &'static str;
 
 impl<'de, D: Deserializer<'de>> Deserializer<'de> for Strict<D> {
     type Error = D::Error;
 
-    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
-        self.0.deserialize_any(visitor)
-    }
-
     fn deserialize_struct<V: Visitor<'de>>(
         self,
-        _: &'static str,
-        _: &'static [&'static str],
-        visitor: V,
+        name: Name,
+        fields: &'static [Name],
+        to: V,
     ) -> Result<V::Value, D::Error> {
-        self.0.deserialize_map(visitor)
+        self.0.deserialize_struct(name, fields, Object(to))
     }
 
-    fn deserialize_enum<V: Visitor<'de>>(
+    pass_requests! {
+        deserialize_any() deserialize_ignored_any() deserialize_identifier() deserialize_bool()
+        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
+        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
+        deserialize_f32() deserialize_f64() deserialize_char() deserialize_str() deserialize_string()
+        deserialize_bytes() deserialize_byte_buf() deserialize_option() deserialize_unit()
+        deserialize_seq() deserialize_map() deserialize_tuple(length: usize)
+        deserialize_unit_struct(name: Name) deserialize_newtype_struct(name: Name)
+        deserialize_tuple_struct(name: Name, length: usize)
+        deserialize_enum(name: Name, variants: &'static [Name])
+    }
+}
+
+macro_rules! pass_values {
+    ($($method:ident($($value:ident: $kind:ty)?))*) => {$(
+        fn $method<E: Error>(self, $($value: $kind)?) -> Result<V::Value, E> {
+            self.0.$method($($value)?)
+        }
+    )*};
+}
+
+macro_rules! pass_parts {
+    ($($method:ident($part:ident))*) => {$(
+        fn $method<P: $part<'de>>(self, part: P) -> Result<V::Value, P::Error> {
+            self.0.$method(Strict(part))
+        }
+    )*};
+}
+
+impl<'de, V: Visitor<'de>> Visitor<'de> for Strict<V> {
+    type Value = V::Value;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.expecting(formatter)
+    }
+
+    // By default, narrower numbers and owned text come to these.
+    pass_values! {
+        visit_unit() visit_none() visit_bool(it: bool) visit_f64(it: f64)
+        visit_i64(it: i64) visit_i128(it: i128) visit_u64(it: u64) visit_u128(it: u128)
+        visit_str(it: &str) visit_borrowed_str(it: &'de str)
+        visit_bytes(it: &[u8]) visit_borrowed_bytes(it: &'de [u8])
+    }
+
+    pass_parts! {
+        visit_some(Deserializer) visit_newtype_struct(Deserializer)
+        visit_seq(SeqAccess) visit_map(MapAccess) visit_enum(EnumAccess)
+    }
+}
+
+impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Strict<S> {
+    type Value = S::Value;
+
+    fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<S::Value, D::Error> {
+        self.0.deserialize(Strict(from))
+    }
+}
+
+impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Strict<A> {
+    type Error = A::Error;
+
+    fn next_element_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, A::Error> {
+        self.0.next_element_seed(Strict(seed))
+    }
+}
+
+impl<'de, A: MapAccess<'de>> MapAccess<'de> for Strict<A> {
+    type Error = A::Error;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, A::Error> {
+        self.0.next_key_seed(seed)
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, A::Error> {
+        self.0.next_value_seed(Strict(seed))
+    }
+}
+
+impl<'de, A: EnumAccess<'de>> EnumAccess<'de> for Strict<A> {
+    type Error = A::Error;
+    type Variant = Strict<A::Variant>;
+
+    fn variant_seed<S: DeserializeSeed<'de>>(
         self,
-        name: &'static str,
-        variants: &'static [&'static str],
-        visitor: V,
-    ) -> Result<V::Value, D::Error> {
-        self.0.deserialize_enum(name, variants, visitor)
+        seed: S,
+    ) -> Result<(S::Value, Self::Variant), A::Error> {
+        self.0.variant_seed(seed).map(|(name, content)| (name, Strict(content)))
+    }
+}
+
+impl<'de, A: VariantAccess<'de>> VariantAccess<'de> for Strict<A> {
+    type Error = A::Error;
+
+    fn unit_variant(self) -> Result<(), A::Error> {
+        self.0.unit_variant()
     }
 
-    fn deserialize_newtype_struct<V: Visitor<'de>>(
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, A::Error> {
+        self.0.newtype_variant_seed(Strict(seed))
+    }
+
+    fn tuple_variant<V: Visitor<'de>>(self, length: usize, to: V) -> Result<V::Value, A::Error> {
+        self.0.tuple_variant(length, Strict(to))
+    }
+
+    fn struct_variant<V: Visitor<'de>>(
         self,
-        name: &'static str,
-        visitor: V,
-    ) -> Result<V::Value, D::Error> {
-        self.0.deserialize_newtype_struct(name, visitor)
-    }
-
-    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
-        self.0.deserialize_option(visitor)
-    }
-
-    forward_to_deserialize_any! {
-        bool i8 i16 i32 i64 u8 u16 u32 u64 f32 f64 char str string bytes byte_buf unit unit_struct
-        seq tuple tuple_struct map identifier ignored_any
+        fields: &'static [Name],
+        to: V,
+    ) -> Result<V::Value, A::Error> {
+        self.0.struct_variant(fields, Object(to))
     }
 }

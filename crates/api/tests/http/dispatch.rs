@@ -181,3 +181,28 @@ async fn a_list_does_not_pass_for_a_bodys_fields() {
     let node = Node::open().await;
     json(node.request(Method::PUT, "/v1/priorities").json(&json!([])), 400).await;
 }
+
+#[tokio::test]
+async fn a_list_does_not_pass_for_nested_fields() {
+    let node = Node::open().await;
+    let ring = json!([[[1, 2], [2, 2], [1, 3], [1, 2]]]);
+    let feature = |geometry| json!({"type": "Feature", "geometry": geometry});
+    let (mut taken, put, post) = (Vec::new(), Method::PUT, Method::POST);
+    for (method, path, body) in [
+        (&put, "webhooks/a", json!({"url": node.url, "filter": []})),
+        (&post, "actions", json!({"incidents": ["1-1"], "action": ["resolved", null]})),
+        (&post, "destinations", json!([[null, "truck", 1, 2, false, null]])),
+        (&post, "tags", json!([["truck", "acme", "tea", true]])),
+        (&put, "zones/a", json!(["Polygon", ring])),
+        (&put, "zones/b", feature(json!(["Polygon", ring]))),
+        (&put, "zones/c", feature(json!({"type": 0, "coordinates": ring}))),
+        (&post, "zones", feature(json!(["Polygon", [], [], null, ring, null, null]))),
+    ] {
+        let answer = node.request(method.clone(), &format!("/v1/{path}")).json(&body).send().await;
+        let text = answer.unwrap().text().await.unwrap();
+        if !text.contains("invalid type") {
+            taken.push(format!("{path}: {text}"));
+        }
+    }
+    assert!(taken.is_empty(), "{taken:#?}");
+}

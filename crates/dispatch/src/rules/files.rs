@@ -26,7 +26,7 @@ impl RuleFiles {
 
     /// JSON. Add the zones first.
     pub fn add_priorities(&mut self, file: &[u8]) -> Result<(), String> {
-        self.0.weights = serde_json::from_slice(file).map_err(|why| why.to_string())?;
+        self.0.weights = convoy_api::read_json(file).map_err(|why| why.to_string())?;
         self.0.weights.check()?;
         let unknown = self.0.weights.risk_zones.iter().find(|it| self.0.zone(it).is_none());
         unknown.map_or(Ok(()), |name| Err(zones::unknown(name).to_string()))
@@ -37,7 +37,7 @@ impl RuleFiles {
         let file = file.strip_prefix("\u{feff}".as_bytes()).unwrap_or(file);
         let form =
             |why| format!(r#"{why}; expected JSON in UTF-8 like {{"plans":{{"NAME":{{...}}}}}}"#);
-        let PlanList { plans } = serde_json::from_slice(file).map_err(form)?;
+        let PlanList { plans } = convoy_api::read_json(file).map_err(form)?;
         let read = |(name, form): (String, super::plan_form::PlanForm)| {
             let plan = Assignment::try_from(form).map_err(|why| format!("{name}: {why}"))?;
             if let Some(zone) = plan.zones().find(|it| self.0.zone(it).is_none()) {

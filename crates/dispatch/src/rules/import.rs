@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use convoy_api::{Allowed, ApiError, Change, ErrorBody, Params, scope};
+use convoy_api::{Allowed, ApiError, Change, ErrorBody, Params, read_json, scope};
 use convoy_service::ServiceError;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -70,8 +70,7 @@ impl Object<'_> {
 /// Returns the zones, and how many features have no polygon.
 pub(super) fn read(file: &[u8], stem: &str) -> Result<(BTreeMap<String, Shape>, usize), String> {
     let file = file.strip_prefix("\u{feff}".as_bytes()).unwrap_or(file);
-    let whole: Object =
-        serde_json::from_slice(file).map_err(|why| format!("this is not GeoJSON: {why}"))?;
+    let whole: Object = read_json(file).map_err(|why| format!("this is not GeoJSON: {why}"))?;
     if let Some(crs) = whole.crs.as_ref().and_then(|crs| crs["properties"]["name"].as_str())
         && !WGS_84.iter().any(|end| crs.ends_with(end))
     {

@@ -5,6 +5,7 @@
 
 use convoy_core::Point;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, from_value};
 use utoipa::ToSchema;
 
 pub const POINTS_MAX: usize = 10_000;
@@ -14,7 +15,7 @@ type Ring = Vec<Point>;
 
 /// Positions are `[lon, lat]`.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
-#[serde(tag = "type")]
+#[serde(tag = "type", try_from = "Members")]
 pub enum GeoJson {
     Polygon {
         #[schema(value_type = Vec<Vec<Vec<f64>>>)]
@@ -29,6 +30,31 @@ pub enum GeoJson {
         #[schema(no_recursion)]
         geometry: Box<GeoJson>,
     },
+}
+
+/// [`GeoJson`] is read through this, since serde would take a list for a tagged enum.
+#[derive(Deserialize)]
+struct Members {
+    r#type: String,
+    coordinates: Option<Value>,
+    geometry: Option<Box<GeoJson>>,
+}
+
+impl TryFrom<Members> for GeoJson {
+    type Error = serde_json::Error;
+
+    fn try_from(Members { r#type, coordinates, geometry }: Members) -> serde_json::Result<Self> {
+        use serde::de::Error;
+        let coordinates = coordinates.ok_or_else(|| Error::missing_field("coordinates"));
+        Ok(match r#type.as_str() {
+            "Polygon" => Self::Polygon { coordinates: from_value(coordinates?)? },
+            "MultiPolygon" => Self::MultiPolygon { coordinates: from_value(coordinates?)? },
+            "Feature" => Self::Feature {
+                geometry: geometry.ok_or_else(|| Error::missing_field("geometry"))?,
+            },
+            other => Err(Error::unknown_variant(other, &["Polygon", "MultiPolygon", "Feature"]))?,
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

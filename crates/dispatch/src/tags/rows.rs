@@ -81,7 +81,7 @@ impl Edits {
 }
 
 pub fn read_json(body: &[u8]) -> Result<Edits, String> {
-    let rows: Vec<Row> = serde_json::from_slice(body).map_err(|why| why.to_string())?;
+    let rows: Vec<Row> = convoy_api::read_json(body).map_err(|why| why.to_string())?;
     let mut edits = Edits::new();
     for (number, row) in (1..).zip(rows) {
         edits.push(row).map_err(|why| format!("row {number}: {why}"))?;
