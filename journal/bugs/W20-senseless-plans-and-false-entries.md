@@ -8,8 +8,9 @@ State: partly fixed
 
 **Cause.** Nothing checked the plans. Orders and destinations are [entered before they are made](../changes-in-the-log.md), and a stamp is taken before its commit.
 
-**Fix.** Saving such a plan gets 400. Stored ones stay. None has been tried for the log: each order would have to share one command with its entry.
+**Fix.** Saving such a plan gets 400. Stored ones stay. A change that got 429, such as destinations that found no room, now has a `change.refused` after its entry, as one with 409 had.
+None has been tried for a 503, whose outcome is unknown, or for the order of stamps: each order would have to share one command with its entry.
 
-**Test.** `a_plan_that_no_drive_could_keep_to_is_refused`. `open_w20_*` is the expected failure.
+**Test.** `a_plan_that_no_drive_could_keep_to_is_refused`, and `the_log_says_that_a_list_does_not_apply_if_it_found_no_room`, seen to fail. `open_w20_*` is the expected failure.
 
-**Cost.** None.
+**Cost.** One more short entry for each such 429.

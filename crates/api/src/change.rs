@@ -91,7 +91,10 @@ pub(crate) async fn log_ahead(
 ) -> convoy_service::Result<()> {
     service.append(Vec::new(), change.append()).await?;
     let outcome = make.await;
-    if let Err(ServiceError::Rejected(why) | ServiceError::NotFound(why)) = &outcome {
+    if let Err(
+        ServiceError::Rejected(why) | ServiceError::NotFound(why) | ServiceError::Overloaded(why),
+    ) = &outcome
+    {
         let refusal = Change::new(Some(change.by), change.at_ms, "change.refused", &change.what);
         enter(service, refusal.with(why)).await?;
     }

@@ -210,6 +210,17 @@ async fn open_s8_the_log_names_every_tag_of_an_import() {
 }
 
 #[tokio::test]
+async fn the_log_says_that_a_list_does_not_apply_if_it_found_no_room() {
+    let node = Node::open().await;
+    node.fake.script.lock().failure = Some(convoy_service::ServiceError::Overloaded("full".into()));
+    assert_eq!(status(post(&node, "/v1/destinations", json!([{"vehicle": "a"}]))).await, 429);
+    node.fake.script.lock().failure = None;
+    let log = json(node.get("/v1/log"), 200).await;
+    let last = log["entries"].as_array().unwrap().last().unwrap();
+    assert_eq!([&last["what"], &last["detail"]], ["change.refused", "full"]);
+}
+
+#[tokio::test]
 #[should_panic(expected = "W20")]
 async fn open_w20_the_log_ends_with_no_change_that_never_happened() {
     let node = Node::open().await;
