@@ -210,10 +210,10 @@ pub(super) async fn revoke(
     api: &Api,
     logged: Change,
     doomed: impl Fn(&Entry) -> bool,
-) -> Result<(), ApiError> {
+) -> convoy_service::Result<()> {
     let changes = removals(api, doomed).await?;
     if changes.is_empty() {
-        return Err(ServiceError::NotFound("there is no such token".into()).into());
+        return Err(ServiceError::NotFound("there is no such token".into()));
     }
     commit(api, changes, logged).await
 }
@@ -223,7 +223,7 @@ pub(super) async fn commit(
     api: &Api,
     mut changes: Vec<RecordChange>,
     logged: Change,
-) -> Result<(), ApiError> {
+) -> convoy_service::Result<()> {
     let mut append = logged.append();
     if changes.iter().all(|it| it.value.is_none()) {
         append.entries[0].key = LedgerEntry::REVOCATION.into();
@@ -346,6 +346,7 @@ pub(crate) async fn list(
     responses(
         (status = 204, description = "Every node refuses it within seconds"),
         (status = 404, description = "There is no such token", body = ErrorBody),
+        (status = 409, description = "They are revoked, but for one of that name in the node's key folder", body = ErrorBody),
     ))]
 pub(crate) async fn delete(
     caller: Allowed<scope::Admin>,
@@ -354,6 +355,16 @@ pub(crate) async fn delete(
 ) -> Result<StatusCode, ApiError> {
     let Path(id) = id.map_err(ApiError::bad_request)?;
     let logged = Change::new(caller.name, api.service.stamp_ms().await?, "token.revoked", &id);
-    revoke(&api, logged, |it| it.name == id || it.id() == id).await?;
-    Ok(StatusCode::NO_CONTENT)
+    let is_meant = |it: &Entry| it.name == id || it.id() == id;
+    let revoked = revoke(&api, logged, is_meant).await;
+    let one_stays = matches!(&api.access,
+        Access::Tokens(of_folder) if of_folder.has(|it| is_meant(it) && !it.has_expired()));
+    let stays = "the key folder's token of that name still works; `convoy keys --revoke` ends it";
+    Err(match revoked {
+        Ok(()) if !one_stays => return Ok(StatusCode::NO_CONTENT),
+        Ok(()) => ServiceError::Rejected(format!("the issued tokens are revoked, but {stays}")),
+        Err(ServiceError::NotFound(_)) if one_stays => ServiceError::NotFound(stays.into()),
+        Err(error) => error,
+    }
+    .into())
 }

@@ -145,6 +145,10 @@ impl List {
         self.0.write().entry(entry.sha256).or_insert((entry, Default::default()));
     }
 
+    pub(super) fn has(&self, is_wanted: impl Fn(&Entry) -> bool) -> bool {
+        self.0.read().values().any(|(entry, _)| is_wanted(entry))
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.0.read().is_empty()
     }

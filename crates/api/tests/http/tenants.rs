@@ -353,6 +353,31 @@ async fn a_node_with_a_fast_clock_deletes_no_token_and_accepts_its_new_ones() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "N139")]
+async fn open_n139_a_token_from_a_node_with_a_fast_clock_lasts_only_as_long_as_was_asked() {
+    let (node, [.., admin]) = with_tokens().await;
+    let true_ms = jiff::Timestamp::now().as_millisecond() - 86_400_000;
+    node.fake.script.lock().elapsed_ms = true_ms - NOW_MS;
+    let new = json!({"name": "b", "scopes": ["read"], "expires_in_s": 60});
+    let made = json(node.request(Method::POST, "/v1/tokens").bearer_auth(admin).json(&new), 200);
+    let expires: jiff::Timestamp = made.await["expires"].as_str().unwrap().parse().unwrap();
+    assert!(expires.as_millisecond() <= true_ms + 60_000, "N139");
+}
+
+#[tokio::test]
+async fn revoking_a_name_does_not_succeed_while_a_folders_token_has_it() {
+    let (node, [_, of_folder, _, admin]) = with_tokens().await;
+    let issued = issue(&node, &admin, json!({"name": "read", "scopes": ["read"]})).await;
+    for expected in [409, 404] {
+        let revoke = node.request(Method::DELETE, "/v1/tokens/read").bearer_auth(&admin);
+        let refusal = json(revoke, expected).await.to_string();
+        assert!(refusal.contains("convoy keys --revoke"), "{refusal}");
+        assert_eq!(status(node.get("/v1/whoami").bearer_auth(&issued)).await, 401);
+        assert_eq!(status(node.get("/v1/whoami").bearer_auth(&of_folder)).await, 200);
+    }
+}
+
+#[tokio::test]
 async fn an_id_that_leaves_no_room_for_its_tenant_costs_only_its_row() {
     let (node, [.., admin]) = with_tokens().await;
     let rows = ["x".repeat(124), "y".repeat(123)]
