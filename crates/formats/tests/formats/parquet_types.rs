@@ -2,7 +2,7 @@
 
 use convoy_core::{Fix, Point};
 use convoy_formats::ReadOptions;
-use parquet::data_type::{DoubleType, FloatType};
+use parquet::data_type::{DoubleType, FixedLenByteArrayType, FloatType};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
@@ -49,6 +49,57 @@ fn floats_with(third: &str, kind: &str, rows: &[[f64; 3]]) -> Vec<u8> {
     group.close().unwrap();
     writer.close().unwrap();
     file
+}
+
+/// A file of one row, whose values are bytes of these types.
+fn of_bytes(columns: &[(&str, &str, &[u8])]) -> Vec<u8> {
+    let types = columns.iter().map(|(name, kind, bytes)| {
+        format!("required fixed_len_byte_array({}) {name} ({kind});", bytes.len())
+    });
+    let schema = format!("message fixes {{ {} }}", String::from_iter(types));
+    let (schema, mut file) = (parse_message_type(&schema).unwrap().into(), Vec::new());
+    let mut writer = SerializedFileWriter::new(&mut file, schema, Default::default()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    for (_, _, bytes) in columns {
+        let mut column = group.next_column().unwrap().unwrap();
+        let values = [bytes.to_vec().into()];
+        column.typed::<FixedLenByteArrayType>().write_batch(&values, None, None).unwrap();
+        column.close().unwrap();
+    }
+    group.close().unwrap();
+    writer.close().unwrap();
+    file
+}
+
+#[test]
+fn decimals_and_16_bit_floats_are_read_as_the_numbers_that_they_are() {
+    let half = |value| half::f16::from_f32(value).to_le_bytes();
+    let read_with = |id: (_, &[u8]), lat: (_, &[u8])| {
+        let columns = [
+            ("vehicle", id.0, id.1),
+            ("time", "DECIMAL(18,3)", &NOON_MS.to_be_bytes()),
+            ("lat", lat.0, lat.1),
+            ("lon", "DECIMAL(9,7)", &(-500_i32).to_be_bytes()),
+            ("speed", "FLOAT16", &half(12.5)),
+        ];
+        read(of_bytes(&columns), &ReadOptions::default()).map(|it| it.0[0].clone())
+    };
+    let lat = ("DECIMAL(2,1)", &[15_u8][..]);
+    let fix = Fix::new(NOON_MS, Point { lat_e7: 15_000_000, lon_e7: -500 });
+    let wide = [[0; 16], 1_200_000_000_000_i128.to_be_bytes()].concat();
+    for (id, name) in [
+        (("DECIMAL(9,2)", &12_000_i32.to_be_bytes()[..]), "120"),
+        (("DECIMAL(9,2)", &12_050_i32.to_be_bytes()), "120.5"),
+        (("DECIMAL(76,10)", &wide), "120"),
+        (("FLOAT16", &half(120.0)), "120"),
+    ] {
+        let row = read_with(id, lat).unwrap();
+        assert_eq!((&*row.0, row.1), (name, Fix { speed_cms: Some(1_250), ..fix }));
+    }
+    let fault = |id, lat| read_with(id, lat).unwrap_err().to_string();
+    let (large, north) = (half(5_001.0), half(52.52));
+    assert!(fault(("FLOAT16", &large), lat).contains("vehicle is a 16-bit"));
+    assert!(fault(lat, ("FLOAT16", &north)).contains("lat is a 16-bit"));
 }
 
 const NOON_S: f64 = (NOON_MS / 1_000) as f64;

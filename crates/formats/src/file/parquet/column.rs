@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use convoy_core::Millis;
+use half::f16;
 use jiff::{Timestamp, tz::TimeZone};
 use parquet::basic::{ConvertedType, LogicalType, TimeUnit};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
@@ -33,6 +34,7 @@ enum Meaning {
         tick_ns: i64,
     },
     Uuid,
+    Half,
 }
 
 impl Meaning {
@@ -48,6 +50,7 @@ impl Meaning {
             }
             (Some(LogicalType::Time(time)), _) => Self::TimeOfDay { tick_ns: tick_ns(&time.unit) },
             (Some(LogicalType::Uuid), _) => Self::Uuid,
+            (Some(LogicalType::Float16), _) => Self::Half,
             (_, ConvertedType::TIMESTAMP_MILLIS) => {
                 Self::Timestamp { tick_ns: 1_000_000, utc: true }
             }
@@ -71,6 +74,7 @@ pub(super) struct Column {
 enum Cell {
     Null,
     Integer(i64),
+    Half(f16),
     Float(f32),
     Double(f64),
     Bytes(ByteArray),
@@ -120,7 +124,10 @@ impl Column {
             DoubleColumnReader(reader) => read(reader, wanted, Cell::Double),
             ByteArrayColumnReader(reader) => read(reader, wanted, Cell::Bytes),
             FixedLenByteArrayColumnReader(reader) => {
-                read(reader, wanted, |v| Cell::Bytes(v.into()))
+                read(reader, wanted, |v| match (self.meaning, v.data()) {
+                    (Meaning::Half, &[low, high]) => Cell::Half(f16::from_le_bytes([low, high])),
+                    _ => Cell::Bytes(v.into()),
+                })
             }
         }?;
         Ok(Cells { cells, meaning: self.meaning })
@@ -157,9 +164,14 @@ impl Cells {
         matches!(self.cells[at], Cell::Null)
     }
 
+    pub fn is_half(&self, at: usize) -> bool {
+        matches!(self.cells[at], Cell::Half(_))
+    }
+
     /// The width of a float that is so large that it may have lost whole units.
     pub fn coarse_float_bits(&self, at: usize) -> Option<u8> {
         let (value, digits, bits) = match self.cells[at] {
+            Cell::Half(value) => (value.into(), f16::MANTISSA_DIGITS, 16),
             Cell::Float(value) => (value.into(), f32::MANTISSA_DIGITS, 32),
             Cell::Double(value) => (value, f64::MANTISSA_DIGITS, 64),
             _ => return None,
@@ -199,12 +211,12 @@ impl Cells {
                 out.write_all(b"|")
             }),
             (Cell::Null, _) => Ok(()),
+            (Cell::Half(value), _) => write!(out, "{}", value.to_f64()),
             (Cell::Float(value), _) => write!(out, "{value}"),
             (Cell::Double(value), _) => write!(out, "{value}"),
-            (Cell::Bytes(bytes), Meaning::Decimal { scale }) if bytes.len() <= 16 => {
-                let sign = bytes.data().first().map_or(0, |&byte| i128::from(byte as i8 >> 7));
-                let value =
-                    bytes.data().iter().fold(sign, |value, &byte| value << 8 | i128::from(byte));
+            (Cell::Bytes(bytes), Meaning::Decimal { scale })
+                if let Some(value) = integer(bytes.data()) =>
+            {
                 write_decimal(value, scale, out)
             }
             (Cell::Bytes(bytes), Meaning::Uuid) => {
@@ -241,6 +253,23 @@ impl Cells {
     }
 }
 
-fn write_decimal(value: i128, scale: i32, out: &mut Vec<u8>) -> std::io::Result<()> {
-    if scale == 0 { write!(out, "{value}") } else { write!(out, "{value}e-{scale}") }
+/// Big-endian two's complement, of any width.
+fn integer(bytes: &[u8]) -> Option<i128> {
+    let sign = bytes.first().map_or(0, |&byte| i128::from(byte as i8 >> 7));
+    bytes.iter().try_fold(sign, |value, &byte| Some(value.checked_mul(256)? | i128::from(byte)))
+}
+
+/// In its shortest form, like a float, so that an ID is the same whatever its column's type.
+fn write_decimal(mut value: i128, scale: i32, out: &mut Vec<u8>) -> std::io::Result<()> {
+    let Ok(mut places) = u8::try_from(scale).map(usize::from) else {
+        return write!(out, "{value}e-{scale}");
+    };
+    while places > 0 && value % 10 == 0 {
+        (value, places) = (value / 10, places - 1);
+    }
+    write!(out, "{}{:02$}", if value < 0 { "-" } else { "" }, value.unsigned_abs(), places + 1)?;
+    if places > 0 {
+        out.insert(out.len() - places, b'.');
+    }
+    Ok(())
 }

@@ -162,11 +162,16 @@ impl Run {
     }
 
     /// The fault of a row whose ID or time is a float too large to be exact. What a 64-bit float
-    /// loses of a time is under a microsecond.
+    /// loses of a time is under a microsecond. A 16-bit float may put a position kilometres off.
     fn rounded(&self, at: usize) -> Option<Fault> {
+        let is_half =
+            |it: &Field| self.cells[*it as usize].as_ref().is_some_and(|it| it.is_half(at));
+        if let Some(field) = [Field::Lat, Field::Lon].into_iter().find(is_half) {
+            return Some(Cause::CoarseFloat(field, 16).at(b""));
+        }
         [Field::Vehicle, Field::Time, Field::Received].into_iter().find_map(|field| {
             let bits = self.cells[field as usize].as_ref()?.coarse_float_bits(at)?;
-            (bits == 32 || field == Field::Vehicle).then(|| Cause::CoarseFloat(field, bits).at(b""))
+            (bits < 64 || field == Field::Vehicle).then(|| Cause::CoarseFloat(field, bits).at(b""))
         })
     }
 
