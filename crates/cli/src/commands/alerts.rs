@@ -48,12 +48,26 @@ fn parse_start(text: &str) -> Result<Start, &'static str> {
     if text == "now" { Ok(Start::Now) } else { text.parse().map(Start::After) }
 }
 
+/// Unix seconds look like a slice, but unless slices last a second, it is one that is decades away.
+fn check_start(start: Option<Start>, published: Slice) -> anyhow::Result<()> {
+    const SECONDS_OF_2001: Slice = 1_000_000_000;
+    let Some(Start::After(cursor)) = start else { return Ok(()) };
+    anyhow::ensure!(
+        cursor.slice < SECONDS_OF_2001.max(published + published / 2),
+        "--after takes a slice, not a time: {cursor} is far beyond the latest slice, {published}"
+    );
+    Ok(())
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connect.connect()?;
     // Any node gives pages, and one that lags does not know that its feed is not the whole.
     let is_now = args.after == Some(Start::Now);
     let published = if is_now || !args.follow { Some(client.published().await?) } else { None };
+    if let Some(published) = published {
+        check_start(args.after, published)?;
+    }
     let start = match published.filter(|_| is_now) {
         Some(published) => Start::After(Cursor::after_slice(published)),
         None => args.after.unwrap_or_default(),
@@ -81,6 +95,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             }
             Err(error) => return Err(error.into()),
         };
+        check_start(args.after, page.published)?;
         printer.print(&page)?;
         if !args.follow && Some(page.next.through()) >= published {
             return Ok(());
