@@ -72,8 +72,8 @@ async fn copy(
     cluster: &Client,
     first: Start,
 ) -> Result<Infallible> {
-    let committed = persist(async || member.consumer().committed(&[(topic, 0)]).await).await?;
-    let slice = committed.into_values().map(|it| it.offset).find(|it| *it > 0);
+    let committed = persist(async || member.committed(&[(topic, 0)]).await).await?;
+    let slice = committed.into_values().find(|it| *it > 0);
     let (cursor, partition) = (slice.map(Cursor::after_slice), TopicPartition::new(topic, 0));
     let after = cursor.map_or(String::new(), |cursor| format!(", after {cursor}"));
     eprintln!("writing alerts to {topic}{after}");

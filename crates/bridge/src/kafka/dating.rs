@@ -7,9 +7,9 @@ use std::collections::HashMap;
 
 use convoy_core::{Fix, Millis};
 use futures::future::try_join_all;
-use krafka::consumer::{Consumer, ConsumerRecord, TimestampType};
+use krafka::consumer::{ConsumerRecord, TimestampType};
 
-use super::member::Layout;
+use super::member::{Layout, Member};
 use super::offsets::Partition;
 
 #[derive(Default)]
@@ -20,10 +20,11 @@ pub struct Dating {
 
 impl Dating {
     /// This must come before the consumer reads.
-    pub async fn ask(consumer: &Consumer, topics: &[String]) -> krafka::Result<Self> {
+    pub async fn ask(member: &Member, topics: &[String]) -> krafka::Result<Self> {
+        let consumer = &member.consumer();
         let layout = Layout::ask(consumer, topics).await?;
         let partitions = layout.partitions();
-        if !consumer.committed(&partitions).await?.is_empty() {
+        if !member.committed(&partitions).await?.is_empty() {
             return Ok(Self::default());
         }
         let ends = partitions.into_iter().map(|(topic, number)| async move {

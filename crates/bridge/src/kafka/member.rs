@@ -2,7 +2,7 @@
 //!
 //! `krafka` asks who leads a partition only when a broker answers that it does not, which a dead one
 //! never does. Nor does it look for new partitions. So a member keeps asking for the topics' layout.
-//! It stays in its group only while it reaches a node, since another bridge may still do so.
+//! It stays in its group only while its bridge is [fit](super::fitness) to.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,20 +13,23 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::try_join_all;
 use krafka::Kafka;
-use krafka::consumer::{Consumer, ConsumerRecord};
+use krafka::admin::ListConsumerGroupOffsetsOptions;
+use krafka::consumer::{Consumer, ConsumerRecord, TopicPartition};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::stalls::Stalls;
-use super::{LAYOUT_AGE_MAX, LAYOUT_MEMORY, Patience, persist, reader};
+use super::{LAYOUT_AGE_MAX, LAYOUT_MEMORY, Patience, REQUEST_TIME_MAX, persist, reader};
 use crate::RECONNECT_PAUSE;
 
 /// Longer than a group waits for a dead member.
 pub const JOIN_TIME_MAX: Duration = Duration::from_secs(15);
 
+pub type Committed = BTreeMap<(String, i32), i64>;
+
 pub struct Member {
     pub kafka: Kafka,
-    reaches_a_node: watch::Receiver<bool>,
+    is_fit: watch::Receiver<bool>,
     group: String,
     consumer: RefCell<Rc<Consumer>>,
     /// Ends a poll, which may be waiting for a broker that has lost its partitions.
@@ -35,15 +38,11 @@ pub struct Member {
 }
 
 impl Member {
-    pub async fn new(
-        kafka: Kafka,
-        reaches_a_node: watch::Receiver<bool>,
-        group: String,
-    ) -> Result<Self> {
+    pub async fn new(kafka: Kafka, is_fit: watch::Receiver<bool>, group: String) -> Result<Self> {
         let consumer = RefCell::new(Rc::new(reader(kafka.consumer(&group)).await?));
         Ok(Self {
             kafka,
-            reaches_a_node,
+            is_fit,
             group,
             consumer,
             changed: Notify::new(),
@@ -74,6 +73,21 @@ impl Member {
         }
     }
 
+    /// The group's offsets, where it has any. A consumer would take a partition's error for none.
+    pub async fn committed(&self, partitions: &[(&str, i32)]) -> krafka::Result<Committed> {
+        let asked = partitions.iter().map(|&(topic, number)| TopicPartition::new(topic, number));
+        let options = ListConsumerGroupOffsetsOptions::default()
+            .partitions(Vec::from_iter(asked))
+            .timeout(REQUEST_TIME_MAX);
+        let mut committed = Committed::new();
+        for (it, found) in
+            self.kafka.admin().list_consumer_group_offsets(&self.group, options).await?
+        {
+            committed.extend(found?.offset.map(|offset| ((it.topic, it.partition), offset)));
+        }
+        Ok(committed)
+    }
+
     /// The other members then take over at once.
     pub async fn leave(&self) {
         leave(&self.consumer()).await;
@@ -83,8 +97,8 @@ impl Member {
     /// deals out the partitions that it knows of, so each member rejoins when it learns of more.
     async fn join_and_rejoin(&self, topics: &[String]) -> Result<Infallible> {
         loop {
-            let mut reaches_a_node = self.reaches_a_node.clone();
-            reaches_a_node.wait_for(|it| *it).await?;
+            let mut is_fit = self.is_fit.clone();
+            is_fit.wait_for(|it| *it).await?;
             let consumer = self.consumer();
             let known = Layout::wait_for(&consumer, topics).await;
             persist(async || consumer.subscribe(topics).await).await?;
@@ -92,8 +106,8 @@ impl Member {
                 cause = self.follow(&consumer, topics, known) => {
                     eprintln!("joining {} again, as {cause}", self.group);
                 }
-                _ = reaches_a_node.wait_for(|it| !it) => {
-                    eprintln!("leaving {} until a node answers", self.group);
+                _ = is_fit.wait_for(|it| !it) => {
+                    eprintln!("leaving {} until a node can serve this bridge", self.group);
                 }
             }
             let next = reader(self.kafka.consumer(&self.group)).await?;

@@ -6,6 +6,7 @@
 mod alerts;
 mod backlog;
 mod dating;
+mod fitness;
 mod member;
 mod offsets;
 mod positions;
@@ -13,12 +14,11 @@ mod stalls;
 #[cfg(test)]
 mod tests;
 
-use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use convoy_client::{Client, Method, SendOptions, Sender, Start};
+use convoy_client::{Client, SendOptions, Sender, Start};
 use krafka::auth::{AuthConfig, TlsConfig};
 use krafka::consumer::{AutoOffsetReset, Consumer, ConsumerBuilder, IsolationLevel};
 use krafka::error::{ErrorCode, KrafkaError};
@@ -160,9 +160,9 @@ pub(crate) async fn run(
     let sender = (!topics.is_empty())
         .then(|| Sender::observed(cluster.clone(), SendOptions::default(), observe));
     let of_gaps = reader(for_gaps.consumer_without_group()).await?;
-    let reached = watch::Sender::new(true);
-    let reader = Member::new(kafka, reached.subscribe(), group.into()).await?;
-    let writer = Member::new(for_alerts, reached.subscribe(), format!("{group}.alerts")).await?;
+    let fit = watch::Sender::new(true);
+    let reader = Member::new(kafka, fit.subscribe(), group.into()).await?;
+    let writer = Member::new(for_alerts, fit.subscribe(), format!("{group}.alerts")).await?;
     let read = async {
         let Some(sender) = &sender else { return std::future::pending().await };
         positions::read((&reader, &of_gaps), options, (&cluster, sender, receipts), &mut recorder)
@@ -173,27 +173,14 @@ pub(crate) async fn run(
         let first = if *alerts_from_now { Start::Now } else { Start::Oldest };
         alerts::write(&writer, topic, &cluster, first).await
     };
-    let all = async { tokio::try_join!(read, write, probe(&cluster, &reached)) };
+    let judge = fitness::judge((&cluster, sender.as_ref()), (&reader, topics), &fit);
+    let all = async { tokio::try_join!(read, write, judge) };
     let ended = stop.run_until_cancelled(all).await;
     tokio::join!(reader.leave(), writer.leave());
     if let Some(tally) = sender.map(|it| it.tally()) {
         eprintln!("{}", crate::summary(&tally, recorder.count() + tally.kept));
     }
     ended.transpose().map(drop)
-}
-
-/// Tells whether any node answers within the time that a group gives a silent member.
-async fn probe(cluster: &Client, reached: &watch::Sender<bool>) -> Result<Infallible> {
-    let (cluster, mut heard_at) = (cluster.clone().with_patience(Duration::ZERO), Instant::now());
-    loop {
-        let answer =
-            cluster.request_bytes(Method::GET, "/healthz", |it| it.timeout(SESSION_TIMEOUT / 2));
-        if !answer.await.is_err_and(|it| it.is_retryable()) {
-            heard_at = Instant::now();
-        }
-        reached.send_replace(heard_at.elapsed() < SESSION_TIMEOUT);
-        sleep(RECONNECT_PAUSE).await;
-    }
 }
 
 /// Connects, and waits until the topics exist.

@@ -89,13 +89,19 @@ impl Offsets {
         }
     }
 
-    /// Notes that a row is stored or refused for good. Gives its partition, offset and index.
-    pub fn settle(&mut self, tag: u64) -> (&Partition, i64, usize) {
+    /// Notes that a row is stored or refused for good. Gives its partition, offset and index,
+    /// unless it has been forgotten.
+    pub fn settle(&mut self, tag: u64) -> Option<(&Partition, i64, usize)> {
         let (record, index) = (tag >> INDEX_BITS, tag % (1 << INDEX_BITS));
-        let run = self.runs.get_mut(&((record >> PLACE_BITS) as u32));
-        let run = run.expect("a row is settled once");
+        let run = self.runs.get_mut(&((record >> PLACE_BITS) as u32))?;
         run.unsettled -= 1;
-        (&run.partition, run.offsets.start + (record % (1 << PLACE_BITS)) as i64, index as usize)
+        let offset = run.offsets.start + (record % (1 << PLACE_BITS)) as i64;
+        Some((&run.partition, offset, index as usize))
+    }
+
+    /// For a reader that begins again from the committed offsets. No tag is given out twice.
+    pub fn forget(&mut self) {
+        *self = Self { count: self.count, ..Self::default() };
     }
 
     /// The offsets to commit, of the partitions that have moved on since the last call.
@@ -175,8 +181,8 @@ mod tests {
         let tags = records
             .map(|(number, offset, rows)| offsets.add((&topic, number), offset, rows, false));
         offsets.close();
-        assert_eq!(offsets.settle(tags[0] + 3), (&(topic.clone(), 0), 5, 3));
-        assert_eq!([4, 3, 2].map(|at| offsets.settle(tags[at]).1), [90_000, 7, 9]);
+        assert_eq!(offsets.settle(tags[0] + 3), Some((&(topic.clone(), 0), 5, 3)));
+        assert_eq!([4, 3, 2].map(|at| offsets.settle(tags[at]).unwrap().1), [90_000, 7, 9]);
         assert_eq!(settled(&mut offsets), [(1, 10)]);
         offsets.settle(tags[0]);
         assert_eq!(settled(&mut offsets), [(0, 90_001)]);
@@ -219,11 +225,25 @@ mod tests {
     }
 
     #[test]
+    fn forgotten_rows_neither_hold_nor_move_an_offset() {
+        let (mut offsets, partition, old) = with_gap();
+        offsets.forget();
+        let again = [10, 11].map(|at| {
+            let tag = offsets.add((&partition.0, 0), at, 1, false);
+            offsets.close();
+            tag
+        });
+        offsets.settle(again[0]);
+        assert_eq!(offsets.settle(old), None);
+        assert_eq!((settled(&mut offsets), offsets.gaps().len()), (vec![(0, 11)], 0));
+    }
+
+    #[test]
     fn records_that_come_again_are_counted_anew() {
         let (mut offsets, topic) = (Offsets::default(), Arc::from("t"));
         let tags = [1, 2, 1, 2, 3].map(|offset| offsets.add((&topic, 0), offset, 1, false));
         offsets.close();
-        assert_eq!([0, 1, 2, 4].map(|at| offsets.settle(tags[at]).1), [1, 2, 1, 3]);
+        assert_eq!([0, 1, 2, 4].map(|at| offsets.settle(tags[at]).unwrap().1), [1, 2, 1, 3]);
         assert_eq!(settled(&mut offsets), [(0, 3)]);
     }
 }

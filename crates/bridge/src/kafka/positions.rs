@@ -6,6 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -92,7 +93,9 @@ impl Intake<'_> {
             if fate.is_some_and(|it| it.is_retry()) {
                 continue;
             }
-            let ((topic, partition), offset, index) = self.offsets.settle(tag);
+            let Some(((topic, partition), offset, index)) = self.offsets.settle(tag) else {
+                continue;
+            };
             if let Some(refused) = fate.filter(|it| !it.kept && is_news(&fix, it)) {
                 let line = Line::refused(topic.as_bytes(), index, vehicle, &fix, refused);
                 self.recorder.add(&line.at(*partition, offset));
@@ -108,8 +111,7 @@ pub async fn read(
     recorder: &mut Recorder,
 ) -> Result<Infallible> {
     // Without an answer, alarms pass for new ones, so that none is lost.
-    let (consumer, topics) = (member.consumer(), &options.topics.topics);
-    let dating = timeout(REQUEST_TIME_MAX, async move { Dating::ask(&consumer, topics).await });
+    let dating = timeout(REQUEST_TIME_MAX, Dating::ask(member, &options.topics.topics));
     let dating = dating.await.ok().and_then(Result::ok).unwrap_or_default();
     eprintln!("subscribed to {}", options.topics.topics.join(", "));
     let intake = RefCell::new(Intake { offsets: Offsets::default(), dating, recorder });
@@ -135,6 +137,7 @@ async fn fetch(
     intake: &RefCell<Intake<'_>>,
 ) -> Result<Infallible> {
     let (mut patience, mut look_due) = (Patience::default(), Instant::now());
+    let mut polled = member.consumer();
     loop {
         let consumer = member.consumer();
         // A consumer that stopped polling would hold up its group's next rebalance.
@@ -147,13 +150,20 @@ async fn fetch(
                 consumer.pause(&topic, &partitions).await;
             }
         }
+        // A new consumer, or another bridge, reads again what is not committed. Only here is it certain
+        // that all the rows at hand are an earlier consumer's, and that no more of those will come.
+        if !Rc::ptr_eq(&polled, &member.consumer()) {
+            polled = member.consumer();
+            sender.discard();
+            intake.borrow_mut().offsets.forget();
+        }
         let records = patience.bear(member.poll(POLL_WAIT).await).await?.unwrap_or_default();
         intake.borrow_mut().send(&records, (payload, false), sender)?;
         let is_own = ownership(member).await;
         intake.borrow_mut().offsets.keep(is_own);
         let skip = |partition: &Partition, gap| intake.borrow_mut().offsets.skip(partition, gap);
         let timely_ms = jiff::Timestamp::now().as_millisecond() - lateness_ms.get();
-        backlog::overtake(&member.consumer(), (&records, timely_ms), skip, &mut look_due).await;
+        backlog::overtake(&polled, (&records, timely_ms), skip, &mut look_due).await;
         // A poll that finds records at hand does not wait, and the sender needs its turn.
         tokio::task::yield_now().await;
     }

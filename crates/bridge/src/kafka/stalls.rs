@@ -44,10 +44,13 @@ impl Stalls {
     }
 
     async fn look(&self, consumer: &Consumer) {
-        let before = hungry(consumer).await;
+        let (before, fetched) = (hungry(consumer).await, behind(consumer).await);
         sleep(LOOK_GAP).await;
         let (asked_at, mut still) = (Instant::now(), hungry(consumer).await);
         still.retain(|partition, place| before.get(partition) == Some(place));
+        // A backlog fills each fetch, and the partitions take turns.
+        let is_busy =
+            behind(consumer).await.iter().any(|(it, place)| fetched.get(it) != Some(place));
         let asked = Vec::from_iter(still.keys().map(|(topic, number)| (&**topic, *number)));
         let ends = consumer.offsets_for_times(&asked, LATEST).await;
         let (after, earlier) = (hungry(consumer).await, self.0.take());
@@ -56,7 +59,8 @@ impl Stalls {
             let has_leader = end.is_some();
             if after.get(&partition) == Some(&place) && (!has_leader || end > place) {
                 let earlier = earlier.get(&partition).filter(|it| it.place == place);
-                let since = earlier.map_or(asked_at, |it| it.since);
+                let since =
+                    earlier.filter(|_| !(has_leader && is_busy)).map_or(asked_at, |it| it.since);
                 let is_overdue = has_leader && earlier.is_some_and(|it| it.has_leader);
                 let stall = Stall { place, since, has_leader, is_overdue };
                 self.0.borrow_mut().insert(partition, stall);
@@ -83,6 +87,18 @@ impl Stalls {
             }
         }
     }
+}
+
+/// How far those partitions have been fetched whose broker has told of more records than it sent.
+async fn behind(consumer: &Consumer) -> Places {
+    let mut places = Places::new();
+    for (it, lag) in consumer.lag().await {
+        let fetched = consumer.fetch_position(&it.topic, it.partition).await;
+        if lag.position.zip(lag.lag).map(|(place, lag)| place + lag as i64) > fetched {
+            places.insert((it.topic, it.partition), fetched);
+        }
+    }
+    places
 }
 
 /// The positions of the partitions that wait for Kafka: they are not paused, and have no records at hand.

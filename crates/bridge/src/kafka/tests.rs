@@ -249,7 +249,7 @@ async fn only_a_timeless_alarm_from_before_the_group_is_dated_by_its_producer() 
     let (scene, old_ms) = (Scene::new().await, NOW_MS - 30 * DAY_MS);
     scene.write([old_ms, 1_000, NOW_MS - 5_000]).await;
     let consumer = scene.member.consumer();
-    let first = dating::Dating::ask(&consumer, &scene.topics).await.unwrap();
+    let first = dating::Dating::ask(&scene.member, &scene.topics).await.unwrap();
     scene.write([old_ms]).await;
     consumer.subscribe(&scene.topics).await.unwrap();
     let mut records = Vec::new();
@@ -266,7 +266,7 @@ async fn only_a_timeless_alarm_from_before_the_group_is_dated_by_its_producer() 
     assert_eq!(dates(&first, Some(NOW_MS)), [None; 4]);
     let place = krafka::consumer::TopicPartition::new(TOPIC, 0);
     consumer.commit_offsets([(place, krafka::consumer::OffsetAndMetadata::new(1))]).await.unwrap();
-    let later = dating::Dating::ask(&consumer, &scene.topics).await.unwrap();
+    let later = dating::Dating::ask(&scene.member, &scene.topics).await.unwrap();
     assert_eq!(dates(&later, None), [None; 4]);
 }
 

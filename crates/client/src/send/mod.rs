@@ -168,6 +168,12 @@ impl Sender {
         self.check()
     }
 
+    /// Gives up the rows that are not settled, and counts them as unsent. A node may have saved some.
+    pub fn discard(&self) {
+        self.shared.outbox.lock().discard(Instant::now());
+        self.shared.added.notify_one();
+    }
+
     /// Waits until every row is settled.
     pub async fn finish(&self) -> Result<(), ClientError> {
         self.until(|outbox| outbox.tally.waiting == 0).await

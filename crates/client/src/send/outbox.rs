@@ -180,6 +180,16 @@ impl Outbox {
         self.rivals.hold(rivals);
     }
 
+    /// Ends the connections that carry rows too, so that no answer to those is awaited.
+    pub fn discard(&mut self, now: Instant) {
+        let busy = self.connections.iter().filter(|(_, it)| !it.frames.is_empty());
+        for id in Vec::from_iter(busy.map(|(&id, _)| id)) {
+            self.close(id, None, now);
+        }
+        (self.pool, self.rivals, self.weight) = Default::default();
+        self.tally.unsent += std::mem::take(&mut self.tally.waiting);
+    }
+
     /// Credits an answered POST to all the connections that share its window.
     fn share_out(&mut self, id: u64, frame: u64) -> Option<()> {
         let bytes = self.connections.get(&id).filter(|it| it.posts())?.frames.get(&frame)?.bytes();

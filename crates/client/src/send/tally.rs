@@ -14,7 +14,7 @@ pub struct SendTally {
     pub late: u64,
     pub invalid: u64,
     pub conflict: u64,
-    /// Offered when there was no room for it.
+    /// Offered when there was no room for it, or discarded.
     pub unsent: u64,
     /// Not yet settled.
     #[serde(skip)]
