@@ -1,11 +1,15 @@
 //! `serde_json` takes a list for a struct's fields, so that `[]` would set all their defaults.
 //! JSON that people send is read through this module, which takes only an object, at any depth.
+//! Likewise a variant without fields must be a plain string, and not `{"init": null}`.
 //!
 //! It cannot see into what serde buffers: keep `flatten`, `tag` and `untagged` out of such types.
 
 use std::fmt;
 
-use serde::de::{DeserializeSeed, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor};
+use serde::de::value::{MapAccessDeserializer, StrDeserializer};
+use serde::de::{
+    DeserializeSeed, EnumAccess, Error, MapAccess, SeqAccess, Unexpected, VariantAccess, Visitor,
+};
 use serde::{Deserialize, Deserializer};
 
 /// As [`serde_json::from_slice`], but each struct must be an object.
@@ -36,6 +40,25 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Object<V> {
     }
 }
 
+/// An enum's visitor, for a name alone or an object with one key.
+struct Choice<V>(V);
+
+impl<'de, V: Visitor<'de>> Visitor<'de> for Choice<V> {
+    type Value = V::Value;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.expecting(formatter)
+    }
+
+    fn visit_str<E: Error>(self, name: &str) -> Result<V::Value, E> {
+        self.0.visit_enum(StrDeserializer::new(name))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, entry: A) -> Result<V::Value, A::Error> {
+        self.0.visit_enum(Strict(MapAccessDeserializer::new(entry)))
+    }
+}
+
 /// Any of serde's parts. It wraps each part that it hands on, and so reaches every struct.
 struct Strict<T>(T);
 
@@ -61,6 +84,15 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Strict<D> {
         self.0.deserialize_struct(name, fields, Object(to))
     }
 
+    fn deserialize_enum<V: Visitor<'de>>(
+        self,
+        _: Name,
+        _: &'static [Name],
+        to: V,
+    ) -> Result<V::Value, D::Error> {
+        self.0.deserialize_any(Choice(to))
+    }
+
     pass_requests! {
         deserialize_any() deserialize_ignored_any() deserialize_identifier() deserialize_bool()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
@@ -70,7 +102,6 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Strict<D> {
         deserialize_seq() deserialize_map() deserialize_tuple(length: usize)
         deserialize_unit_struct(name: Name) deserialize_newtype_struct(name: Name)
         deserialize_tuple_struct(name: Name, length: usize)
-        deserialize_enum(name: Name, variants: &'static [Name])
     }
 }
 
@@ -107,7 +138,7 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Strict<V> {
 
     pass_parts! {
         visit_some(Deserializer) visit_newtype_struct(Deserializer)
-        visit_seq(SeqAccess) visit_map(MapAccess) visit_enum(EnumAccess)
+        visit_seq(SeqAccess) visit_map(MapAccess)
     }
 }
 
@@ -161,7 +192,7 @@ impl<'de, A: VariantAccess<'de>> VariantAccess<'de> for Strict<A> {
     type Error = A::Error;
 
     fn unit_variant(self) -> Result<(), A::Error> {
-        self.0.unit_variant()
+        Err(Error::invalid_type(Unexpected::Map, &"the name alone, as a string"))
     }
 
     fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, A::Error> {

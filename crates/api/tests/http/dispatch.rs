@@ -206,3 +206,15 @@ async fn a_list_does_not_pass_for_nested_fields() {
     }
     assert!(taken.is_empty(), "{taken:#?}");
 }
+
+#[tokio::test]
+async fn an_order_is_a_name_alone_or_one_name_with_its_fields() {
+    let node = Node::open().await;
+    let order = |body| node.request(Method::POST, "/v1/admin").json(&body);
+    json(order(json!("trust_disk")), 200).await;
+    json(order(json!({"take_over": {}})), 200).await;
+    let two = json!({"take_over": {}, "shards": {}});
+    for body in [json!({"trust_disk": null}), json!("take_over"), json!({}), two] {
+        json(order(body), 400).await;
+    }
+}
