@@ -19,3 +19,8 @@ State: partly fixed, within a stated limit
 
 **Its cost and limit.** One more read, of 64 vehicle-hours, in each slice while any is sought. A night takes two minutes for each 64 trucks, and one that leaves before it is found raises nothing.
 A read that takes over 5 s ends all searches, so that a dead store holds alerts only once. `verify --triage` may then differ.
+
+**Expected failure.** `open_n65_*`, in `triage/tests/guard`: after a sleep of 12 hours, a truck that leaves 5 s after its plan raises nothing, and one that leaves after 300 s raises `exit`.
+
+**Left to try.** The search could go on after the truck wakes. That was not built, since it takes two further changes. The row must store which plans held at the waking, or a later plan would raise a false `exit`.
+And `scan` and `verify` forget a rest once its vehicle is heard again, so they would differ from a cluster.

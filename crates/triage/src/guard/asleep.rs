@@ -24,6 +24,21 @@ pub fn next_hour_ms(reached_ms: Millis) -> Millis {
 }
 
 impl Guard {
+    /// Ends the search once the guard has two fixes of its own. One alone shows no zone, so it joins the rest.
+    pub(super) fn note_waking(&mut self, scene: &Scene) {
+        if self.has_past || scene.track.len() > 1 {
+            return (self.unsought_ms, self.rest) = Default::default();
+        }
+        self.unsought_ms.take_if(|it| scene.now_ms - *it >= SLEEP_MS_MAX);
+        if let [lone] = scene.track
+            && (self.unsought_ms.is_some() || !self.rest.is_empty())
+            && self.rest.last().is_none_or(|it| it.time_ms < lone.time_ms)
+        {
+            self.rest.push(*lone);
+            self.rest = resting_part(&self.rest, |it| it.time_ms).to_vec();
+        }
+    }
+
     /// Shows what the search has found to the plans of a scene, which may be new.
     pub(super) fn secure_where_it_rests(&mut self, scene: &Scene) {
         if !self.rest.is_empty() {
@@ -59,7 +74,9 @@ impl State {
         for vehicle in &ask.vehicles {
             let Some(guard) = self.guards.edit(vehicle) else { continue };
             let found = evidence.tracks.get(vehicle).map_or(&[][..], |it| it);
-            let all = [found, &guard.rest].concat();
+            let mut all = [found, &guard.rest].concat();
+            // The first hour overlaps the one in which a lone fix was found.
+            all.dedup_by_key(|it| it.time_ms);
             let track = resting_part(&all, |it| it.time_ms);
             // The hour's start may have cut its last fixes.
             let may_be_cut = !found.is_empty() && track.len() == all.len();

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use convoy_core::evidence::Evidence;
 use convoy_core::{Fix, Vehicle};
 
-use super::asleep::SLEEP_MS_MAX;
 use super::corridor::Returns;
 use super::dark::DARK_MS_DEFAULT;
 use super::inquiry::LOOK_BACK_SLICES;
@@ -173,10 +172,7 @@ impl State {
         let detours =
             Vec::from_iter(round.patrol.open(vehicle, Subject::Guard(Rule::Corridor)).cloned());
         guard.detours.adopt(detours.iter().map(|it| it.born));
-        guard.unsought_ms.take_if(|it| !seen.is_empty() || now_ms - *it >= SLEEP_MS_MAX);
-        if !past.is_empty() {
-            guard.rest = Default::default();
-        }
+        guard.note_waking(&end);
         guard.secure_where_it_rests(&end);
         let sleeper =
             guard.unsought_ms.filter(|_| end.plans().any(|it| !it.secure_zones.is_empty()));

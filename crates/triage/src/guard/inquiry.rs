@@ -116,7 +116,8 @@ impl State {
                 guard.has_past |= track.len() > 1;
                 guard.contact.last.clear();
                 guard.contact.remember(track, None);
-            } else {
+            }
+            if !guard.has_past {
                 guard.unsought_ms = Some(super::asleep::next_hour_ms(ask.times_ms.start));
             }
         }

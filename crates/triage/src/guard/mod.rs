@@ -53,7 +53,7 @@ pub struct Guard {
     unheard_since: Option<Slice>,
     /// If it has not been found, the instant before which its past has yet to be read.
     unsought_ms: Option<Millis>,
-    /// The last fixes that this search has found, until it is heard again.
+    /// The last fixes that this search has found, until two new ones are seen.
     rest: Vec<Fix>,
     /// Whether two of its fixes have been seen.
     has_past: bool,

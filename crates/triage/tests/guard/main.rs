@@ -270,18 +270,20 @@ fn stolen_asleep(from_8_000_s: Orders) -> Story {
     story.then(8_000, from_8_000_s).then(9_000, securing("yard"))
 }
 
+fn securing_another_yard() -> Orders {
+    planned(&[("port", [-900, 0, -800, 90])], |it| it.secure_zones = vec!["port".into()])
+}
+
 #[test]
 fn a_sleeper_may_not_leave_whatever_guarded_it_before() {
-    let elsewhere =
-        planned(&[("port", [-900, 0, -800, 90])], |it| it.secure_zones = vec!["port".into()]);
     for seed in 0..6 {
         let play = |before| in_words(&stolen_asleep(before).play(seed, seed % 2 == 1));
-        assert_eq!([watched(), elsewhere.clone()].map(play), ["exit"; 2], "seed {seed}");
+        assert_eq!([watched(), securing_another_yard()].map(play), ["exit"; 2], "seed {seed}");
     }
 }
 
-fn stolen_asleep_with(seed: u64, add: impl Fn(&mut Local)) -> String {
-    let story = stolen_asleep(Orders::default());
+fn stolen_asleep_with(before: Orders, seed: u64, add: impl Fn(&mut Local)) -> String {
+    let story = stolen_asleep(before);
     let mut local = story.record(seed, true);
     add(&mut local);
     in_words(&Vec::from_iter((0..980).flat_map(|it| story.take(&mut local, it))))
@@ -289,12 +291,35 @@ fn stolen_asleep_with(seed: u64, add: impl Fn(&mut Local)) -> String {
 
 #[test]
 fn a_lone_fix_does_not_end_the_search_for_a_sleeper() {
-    for (seed, (east_m, owed)) in
-        (0..6).flat_map(|seed| [(0.0, "exit"), (400.0, "")].map(|it| (seed, it)))
+    let mut wrong = Vec::new();
+    for (case, before) in [Orders::default(), watched(), securing_another_yard()].iter().enumerate()
     {
-        let fix = Fix::new(4_000_000, place([east_m, 0.0]));
-        assert_eq!(stolen_asleep_with(seed, |it| it.fixes.add(b"v0", [(fix, fix.time_ms)])), owed);
+        for at_s in [4_000, 4_500, 5_500, 7_000, 7_950, 8_010, 8_500, 8_930] {
+            for (seed, (east_m, owed)) in (0..6).zip([(0.0, 1), (400.0, 0)].into_iter().cycle()) {
+                let fix = Fix::new(1_000 * at_s, place([east_m, 0.0]));
+                let add = |it: &mut Local| it.fixes.add(b"v0", [(fix, fix.time_ms)]);
+                let found = stolen_asleep_with(before.clone(), seed, add);
+                // One that is heard while it is guarded, or shortly before, goes dark too.
+                if found.replace("/dark", "").replace("dark", "").trim() != "exit".repeat(owed) {
+                    wrong.push(format!("case {case}, at {at_s} s, seed {seed}: {found}"));
+                }
+            }
+        }
     }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[test]
+#[should_panic(expected = "N65")]
+fn open_n65_a_sleeper_may_not_leave_just_after_it_gets_its_plan() {
+    let play = |after_s: i32| {
+        let off_s = 43_200 + after_s;
+        let stolen = off(100, off_s + 40, way(&[(off_s, 0, 0), (off_s + 1_000, 10_000, 0)]));
+        let story = Story::new(44_000, stolen, Orders::default());
+        in_words(&story.then(43_200, securing("yard")).play(0, false))
+    };
+    assert_eq!(play(300), "exit");
+    assert_eq!(play(5), "exit", "N65");
 }
 
 #[test]
@@ -304,7 +329,7 @@ fn open_N351_late_fixes_show_that_a_sleeper_had_left_before_its_plan() {
     let fixes = [700_000, 710_000].map(|it| Fix::new(it, place([400.0, 0.0])));
     let add =
         |local: &mut Local| fixes.iter().for_each(|it| local.fixes.add_kept(b"v0", *it, 900_000));
-    assert_eq!(stolen_asleep_with(0, add), "", "N351");
+    assert_eq!(stolen_asleep_with(Orders::default(), 0, add), "", "N351");
 }
 
 #[test]
