@@ -15,3 +15,6 @@ With an interval and a delay of over 95 s together, some phases had no segment a
 **Test.** `a_theft_is_reported_with_any_tracker` and `a_u_turn_is_reported_with_any_tracker`, in `routes/tests/routes/trackers.rs`, each failed on 23 of 100 seeds. After that, their halts were made 10 minutes long, since a fix a minute does not always show 4 minutes of 6. `a_tracker_at_60_s_that_is_45_s_late_is_judged_in_any_phase` was an expected failure. The script gives 10 of 10.
 
 **Cost.** Each pass of looks tries the vehicles without a segment again, and copies the shard's segments if it finds a straggler. That was not measured. After an erasure, routes can be verified from 20 s later.
+
+**What remains.** With `rejudge_slices` 0 a shard does not hold those 20 s, so a tracker at 60 s that is 45 s late gets no alert in two of six phases. The expected failure is `open_n95_*`.
+Trackers at up to 30 s are not affected. Holding the 20 s under any settings was not built: the same bound decides what a shard reloads, hands over and may forget, and from where routes can be verified.

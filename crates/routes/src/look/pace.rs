@@ -218,7 +218,11 @@ impl Look<'_> {
             }
             _ => (0..fixes.len()).all(holds_without),
         };
+        // Reckoning overshoots each corner and then comes back, which looks like speed in a run of any length.
+        let is_reckoned = self.fixes_so_far().len() == fixes.len();
+        let common_mps = f64::from(DRIVER_FACTOR * step.length_m / usual_s);
         f32::from(step.span_s) * DRIVER_FACTOR < usual_s
+            && (!is_reckoned || mean_mps(fixes) >= common_mps)
             && (i64::from(took_s) > spoiled_s || is_shown)
     }
 

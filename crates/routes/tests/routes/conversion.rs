@@ -40,11 +40,14 @@ fn load(head: &[u8], parts: &[Vec<u8>]) -> (Knowledge, Duration) {
 }
 
 #[test]
-#[should_panic(expected = "the first start waits for the conversion")]
-fn a_model_of_release_0_3_0_loads_about_as_quickly_as_any() {
+#[should_panic(expected = "K31")]
+fn open_k31_a_model_of_release_0_3_0_loads_about_as_quickly_as_any() {
     let (model, first) = load(include_bytes!("../inputs/0.3.0/head"), &[former_part(1_000)]);
     assert!(model.model().bytes() > 2 << 20, "the routes were not learned");
     let parts = Vec::from_iter((0..model.parts()).map(|number| model.save_part(number)));
     let (_, later) = load(&model.save_head(), &parts);
-    assert!(first < 3 * later, "the first start waits for the conversion: {first:?}, {later:?}");
+    assert!(
+        first < 3 * later,
+        "K31: the first start waits for the conversion: {first:?}, {later:?}"
+    );
 }

@@ -9,9 +9,17 @@ use convoy_routes::local::{Replayer, Scorer};
 pub fn replay(
     batches: impl IntoIterator<Item = ReceivedBatch>,
     scorer: &mut Scorer,
+    score: impl FnMut(&mut Scorer, Slice, &[ShardFleet]) -> Vec<TripEvent>,
+) -> Vec<(Slice, TripEvent)> {
+    replay_under(Settings::default(), batches, scorer, score)
+}
+
+pub fn replay_under(
+    settings: Settings,
+    batches: impl IntoIterator<Item = ReceivedBatch>,
+    scorer: &mut Scorer,
     mut score: impl FnMut(&mut Scorer, Slice, &[ShardFleet]) -> Vec<TripEvent>,
 ) -> Vec<(Slice, TripEvent)> {
-    let settings = Settings::default();
     let mut replayer = Replayer::new(settings, scorer, |scorer, slice, fleets| {
         score(scorer, slice, fleets).into_iter().map(|event| (slice, event)).collect()
     });

@@ -1,9 +1,11 @@
 //! Whether a trip is reported depends neither on its tracker's rate, phase and delay, nor on its longitude.
 
+use std::collections::BTreeSet;
+
 use convoy_core::Point;
 use rand::prelude::*;
 
-use crate::world::{Drive, ROAD, World, alerts_of_x};
+use crate::world::{Drive, ROAD, SPEED_MPS, World, alerts_of_x};
 
 /// A world with history, whose next truck has a tracker of any phase, and a delay of up to 45 s.
 fn world_for(rng: &mut StdRng, interval_s: f64) -> World {
@@ -89,14 +91,29 @@ fn a_u_turn_is_reported_wherever_the_180th_meridian_crosses_its_road() {
     }
 }
 
-#[test]
-fn a_tracker_at_60_s_that_is_45_s_late_is_judged_in_any_phase() {
-    for phase_s in (0..30).step_by(5) {
+/// The phases in which a tracker at 60 s that is 45 s late gets no alert for a U-turn.
+fn unjudged_phases(rejudge_slices: u32) -> Vec<i32> {
+    let is_unjudged = |&phase_s: &i32| {
         let mut world = World::with_history();
+        world.settings.rejudge_slices = rejudge_slices;
         (world.interval_s, world.delay_ms) = (60.0, 45_000);
         world.now_s += f64::from(phase_s);
-        assert!(!alerts_of_x(world, u_turn()).is_empty(), "phase {phase_s}");
-    }
+        alerts_of_x(world, u_turn()).is_empty()
+    };
+    (0..30).step_by(5).filter(is_unjudged).collect()
+}
+
+#[test]
+fn a_tracker_at_60_s_that_is_45_s_late_is_judged_in_any_phase() {
+    assert_eq!(unjudged_phases(2), [0; 0]);
+}
+
+#[test]
+#[should_panic(expected = "N95")]
+fn open_n95_such_a_tracker_is_judged_though_no_slice_is_judged_again() {
+    let phases = unjudged_phases(0);
+    assert!(phases.len() < 6, "the story raises nothing at all");
+    assert!(phases.is_empty(), "N95: no alert in the phases {phases:?}");
 }
 
 /// A way with a corner about every minute.
@@ -152,4 +169,45 @@ fn a_theft_in_a_town_is_reported_with_a_sparse_tracker() {
         (!alerts.iter().any(|it| it.contains("detour"))).then(|| format!("{alerts:?}"))
     });
     assert!(found.is_empty(), "{found:#?}");
+}
+
+/// How many of 40 honest trucks are `fast` on a way through a town, whose corners may have lights.
+/// Their trackers report every 30 s.
+fn false_speeders(seed: u64, delay_ms: i64) -> usize {
+    let (mut world, mut rng, mut spot) = (World::new(), StdRng::seed_from_u64(seed), [0.0; 2]);
+    (world.interval_s, world.delay_ms) = (30.0, delay_ms);
+    let corners = Vec::from_iter((0..12).map(|leg| {
+        let side = if leg % 2 == 1 && rng.random() { -1.0 } else { 1.0 };
+        spot[leg % 2] += side * rng.random_range(300.0..1_300.0);
+        spot
+    }));
+    for _ in 0..40 {
+        let mps = SPEED_MPS * rng.random_range(0.9..1.1);
+        let mut drive = Drive::new().wait(rng.random_range(200.0..260.0));
+        for corner in &corners {
+            drive = drive.at_speed(mps, &[*corner]);
+            if rng.random_bool([0.0, 0.4][seed as usize % 2]) {
+                drive = drive.wait(rng.random_range(5.0..45.0));
+            }
+        }
+        world.now_s += rng.random_range(0.0..30.0);
+        world.send_many(1, &drive);
+    }
+    let alerts = world.alerts().into_iter().filter(|it| it.contains("fast"));
+    BTreeSet::from_iter(alerts).len()
+}
+
+#[test]
+fn reckoning_round_corners_seldom_makes_a_late_tracker_fast() {
+    let count: usize = (0..16).map(|seed| false_speeders(seed, 45_000)).sum();
+    assert!(count <= 16, "{count} of 640");
+}
+
+#[test]
+#[should_panic(expected = "N402")]
+fn open_n402_lateness_makes_no_honest_truck_fast() {
+    for seed in 0..16 {
+        assert_eq!(false_speeders(seed, 0), 0);
+        assert_eq!(false_speeders(seed, 45_000), 0, "N402: seed {seed}");
+    }
 }

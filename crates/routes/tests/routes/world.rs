@@ -75,6 +75,8 @@ pub struct World {
     pub now_s: f64,
     pub tracks: Vec<(String, Vec<Fix>)>,
     pub scorer: Scorer,
+    /// Those of the shards.
+    pub settings: Settings,
     rng: rand::rngs::StdRng,
 }
 
@@ -88,6 +90,7 @@ impl World {
             now_s: 0.0,
             tracks: Vec::new(),
             scorer: Scorer::new(Settings::default(), 1),
+            settings: Settings::default(),
             rng: SeedableRng::seed_from_u64(1),
         }
     }
@@ -161,7 +164,9 @@ impl World {
             batch.received_ms[0] += self.delay_ms;
             batch
         });
-        run::replay(batches, &mut self.scorer, |scorer, slice, fleets| scorer.score(slice, fleets))
+        run::replay_under(self.settings, batches, &mut self.scorer, |scorer, slice, fleets| {
+            scorer.score(slice, fleets)
+        })
     }
 
     /// Each event's vehicle, type and reason.
