@@ -105,6 +105,7 @@ A second, shorter run of each, with the patch below, gave 87 and 125 ms/s, and 5
 At 4M, draining the 27 nodes at once made one alert wait 4.9 s. A draining node counted as lost, so the three that stayed each restored 27 shards at the same moment.
 [A patch](experiments/paced-drain.patch) lets a node take two shards at a time from draining nodes that are up. In one run the slowest alert then took 2.5 s, at the drain's start, and the shrinking 89 s in place of 69.
 It is not merged, since it still misses 2 s and has been through no fault scenario.
+K43's expected failure, `open_k43_*` in `topology/tests/placement/stories.rs`, counts those 27. The wait at a handover has none: it is processor time that grows with the shard, and a simulated job takes the same time at any size.
 
 ### A move lost a file
 

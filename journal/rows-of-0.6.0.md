@@ -4,7 +4,7 @@ A review of release 0.6.0 (`2c4ad47c`) listed the faults, leads and weak tests t
 A model that wrote none of the fixes drew it up by reading. One that wrote some has brought it up to date from the fixers' reports, without running their cases again.
 
 Of 98 faults and leads, 23 are fixed, 10 cannot be, 15 are no bugs, 12 are unconfirmed leads, and **38 are open**.
-Of the open ones, 36 have an expected failure in CI, some for only a part. These have none: T6, T10.
+Of the open ones, 36 have an expected failure in CI, some for only a part. T10 has since got one too. T6 has none.
 
 - A row is **open** while any part of it is, and also if nobody has shown why that part cannot be fixed.
 - **Impossible** needs two cases with the same input that demand different answers.
@@ -114,7 +114,7 @@ Of the open ones, 36 have an expected failure in CI, some for only a part. These
 | T7 | lead | The fix [held in its one run](bugs/K26-many-nodes-on-few-machines.md) at 990 nodes, which left out the cut-off machine of the worst run. | yes |  |
 | T8 | not a bug | A shard that [gives a range away](moving-ranges.md) holds its fixes for up to 1.8 s, and an alert took 4.9 s. The promises are 3 s and 10 s. | | |
 | T9 | open | The upgrade from 0.3.0 [converts the model](bugs/K31-upgrade-converts-the-model.md) before it starts. | yes | `routes/conversion.rs` |
-| T10 | open | With under a core each, [the slow scenarios](bugs/slow-scenarios-failed-in-ci.md) stalled for up to 64 s. No such run since [K45's fix](bugs/K45-busy-nodes-suspect-each-other.md) is recorded. | yes | none: it needs starved processes |
+| T10 | open | With under a core each, [the slow scenarios](bugs/slow-scenarios-failed-in-ci.md) stalled for up to 64 s. No such run since [K45's fix](bugs/K45-busy-nodes-suspect-each-other.md) is recorded. | yes | `open_t10_*` |
 | T11 | lead | Since [K45's fix](bugs/K45-busy-nodes-suspect-each-other.md), two runs of a cut on busy cores had alerts within 7.6 s. Half had failed before, and ingest's stalls were not recorded. | | |
 | T12 | not a bug | The coordinator's death in a backlog [delays alerts](alerts-before-fixes.md) by up to 8.5 s, of 10. The dropped hedge is unexplained. | | |
 | T13 | not a bug | A leaderless shard [raises the calls](fan-out.md) 2.4 times. That is a cost, with no promise on it. | | |

@@ -17,3 +17,6 @@ Without the fix it publishes nothing in 50 minutes. Its first form slowed two no
 
 **Expected failure.** `tests/known-bugs/stress/K25-large-slice-is-late.py` puts those 2 million vehicles in one group. A reader had it after 10.8 s, on a busy machine, against 0.2 s
 for a slice with no group. That is a narrow margin, and a quiet machine may not show it. In yards of five, 400,000 groups took only 6.1 s. A million events have no script.
+
+CI runs `open_k25_*`, in `node/tests/simulation/large.rs`. It scales the slice and the links down by 1,000, and leaves time as it is: 1,000 groups of five, with IDs of 128 bytes, over links of a megabit.
+Once that slice is published, a node without a copy takes 15 s to get it. That shows the transfer, and not the work of making the slice.

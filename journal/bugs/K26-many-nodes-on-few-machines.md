@@ -15,3 +15,6 @@ But changes of coordinator delayed alerts by up to 10.03 and 21.5 s, and 6 and 3
 [Such a change now costs far less](../changing-the-coordinator.md). In one run on thirty machines, the slowest alert took 1.66 s, and no fix was late.
 
 **What remains.** No failure is known. That run has not been repeated, and no run of that size has paused the coordinator or cut it off.
+
+**No expected failure** can be written, since nothing is known to fail. The doubt is about real processors and handshakes at 990 nodes, and the simulation has neither.
+It does now cut off the coordinator of 72 nodes, in `node/tests/simulation/succession.rs`. One other takes over and stays, and the slowest alert takes 0.3 s.

@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `an_alarm_is_told_at_once_if_its_watch_began_since_the_last_close` in `dispatch/src/triage/simulated.rs`.
 
-**Cost.** The coordinator reads the rules' versions whenever alarms ring. If a watch is set, an SOS told and the watch removed, all between two closes, the alert is upheld, but `verify --triage` does not expect it. Before, that SOS was lost.
+**Cost.** The coordinator reads the rules' versions whenever alarms ring. If a watch is set, an SOS told and the watch removed, all between two closes, the alert is upheld, but `verify --triage` does not expect it ([N401](N401-verify-after-a-brief-watch.md)). Before, that SOS was lost.

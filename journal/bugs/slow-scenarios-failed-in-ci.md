@@ -48,6 +48,9 @@ The longest stall of each run, in seconds. The limit is 3. Up to six scenarios r
 Six more runs with both fixes shared those cores with a nine-node scenario, the simulation's tests and a linter. Five of them failed, with stalls of up to 64 s.
 A scenario needs about one core, and these had less. `nice` did not help, since Linux's autogroups share a core equally between sessions.
 
+That is T10, which is open. Its expected failure is `open_t10_*`, in `node/tests/simulation/full/busy.rs`. On all three nodes each job waits 250 ms, and each message up to as long.
+That alone stalled ingest for over 3 s in 3 of 72 runs. With 800 ms more on one machine's messages, two thirds did, for up to 19 s. It models the waits of starved processes, and not their late timers.
+
 ## Not adopted
 
 The stall of 2.5 s came with 800 ms of jitter, and its logs were not kept. One guess is that a follower forgets a leader's round trip when a pulse fails, and so is loyal again until the next is answered.

@@ -8,7 +8,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
 use crate::runner::run_all;
-use crate::seconds;
+use crate::traffic::Clients;
+use crate::{promises, seconds};
 
 const MACHINES: usize = 6;
 const NODES: usize = 72;
@@ -86,5 +87,31 @@ fn a_change_of_the_topology_costs_the_coordinator_few_bytes_for_each_node() {
         sleep(seconds(1.2)).await;
         let bytes = (cluster.net.bytes_sent_by(&status.coordinator) - before) / NODES as u64;
         assert!(bytes < 1_000, "{bytes} bytes for each node");
+    });
+}
+
+/// Unlike a dead one, it refuses no connection.
+#[test]
+fn a_coordinator_that_is_cut_off_is_replaced_once_and_delays_no_alert_for_long() {
+    run_all(0..2, async |seed| {
+        let cluster = found(seed).await;
+        let (clients, old) = (Clients::start(&cluster, seed), cluster.coordinator().unwrap());
+        sleep(seconds(5.0)).await;
+        let cut_ms = cluster.now_ms();
+        cluster.net.isolate(&cluster.servers[old].address);
+        sleep(seconds(5.0)).await;
+        let heir = cluster.coordinator().filter(|it| *it != old).unwrap();
+        for _ in 0..200 {
+            sleep(seconds(0.1)).await;
+            assert_eq!(cluster.coordinator(), Some(heir));
+        }
+        cluster.net.rejoin(&cluster.servers[old].address);
+        let (record, settings) = (clients.record.clone(), cluster.charter().settings);
+        promises::check(&cluster, clients).await;
+        // The reader began late, so the first slices do not count.
+        let seen_ms = record.lock().seen_ms.split_off(&settings.closed_at(cut_ms));
+        let waits_ms = seen_ms.iter().map(|(slice, ms)| ms - settings.close_of(*slice));
+        let slowest_ms = waits_ms.max().unwrap() / i64::from(cluster.charter().clock_speed);
+        assert!(slowest_ms <= 10_000, "an alert took {slowest_ms} ms");
     });
 }

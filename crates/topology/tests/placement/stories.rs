@@ -81,6 +81,22 @@ fn growth_by_single_machines_ends_in_teams_and_a_shrink_in_even_leads() {
     }
 }
 
+/// A node that restores many shards at once holds up the slices.
+#[test]
+#[should_panic(expected = "K43")]
+fn open_k43_a_drain_sends_each_node_few_shards_at_a_time() {
+    let (mut model, mut most) = (Model::found(30, 30, plain), 0);
+    (3..30).for_each(|node| model.drain(node));
+    while model.step() {
+        let topology = &model.topology;
+        let arrivals = |id| topology.shard_placements().filter(|it| it.is_moving_to(id)).count();
+        most = topology.active().map(|it| arrivals(it.0)).fold(most, usize::max);
+        model.topology.groups.iter_mut().for_each(Placement::settle);
+    }
+    assert_eq!(model.range(3), (30, 30));
+    assert!(most <= 2, "K43: a node restores {most} shards at once");
+}
+
 #[test]
 fn a_fourth_machine_gets_its_share() {
     let mut model = Model::found(3, 12, plain);

@@ -1,13 +1,14 @@
 //! Nodes that have more work than they can do in time.
 
 use convoy_core::{Fix, FixBatch, Point, Verdict};
+use convoy_replica::sim::Slowness;
 use convoy_service::Service;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
 use crate::runner::run_all;
-use crate::seconds;
 use crate::traffic::Clients;
+use crate::{promises, seconds};
 
 /// Sends so many fixes a second, whatever the answers. Returns how many were saved.
 async fn flood(cluster: &Cluster, fixes_per_s: i32, span_s: i32) -> usize {
@@ -53,4 +54,36 @@ fn open_k45_slices_close_although_no_answer_is_ever_prompt() {
         clients.record.lock().seen_ms.len() - before
     });
     assert!(published[0] > 0, "K45: no slice was published in 30 s");
+}
+
+/// Three nodes that share too little of a core: every job and every message waits for its turn.
+#[test]
+#[should_panic(expected = "T10")]
+fn open_t10_a_slow_machine_stalls_no_ingest_although_all_nodes_are_starved() {
+    let stalls_ms = |more_s: f64| {
+        run_all(0..12, async |seed| {
+            let cluster = Cluster::found(seed, 3).await;
+            let (clients, turn) = (Clients::start(&cluster, seed), seconds(0.25));
+            let starve = |turn| {
+                cluster.net.set_delay(seconds(0.001)..=seconds(0.001) + turn);
+                cluster.servers.iter().for_each(|it| *it.job_delay.lock() = turn);
+            };
+            starve(turn);
+            sleep(seconds(10.0)).await;
+            let slow = &cluster.servers[cluster.coordinator().unwrap_or(0)].address;
+            let delay = seconds(more_s)..=seconds(more_s);
+            cluster.net.set_slowness(slow, Slowness { delay, ..Slowness::default() });
+            sleep(seconds(30.0)).await;
+            cluster.net.set_slowness(slow, Slowness::default());
+            starve(seconds(0.0));
+            promises::check(&cluster, clients).await.longest_stall_ms
+        })
+    };
+    let [starved, also_slow] = [0.0, 0.8].map(stalls_ms);
+    let held = |all: &[i64]| all.iter().filter(|it| **it <= 3_000).count();
+    assert!(held(&starved) >= 6, "starving alone is too much: {starved:?}");
+    assert!(
+        held(&also_slow) == 12,
+        "T10: ingest stalled for {also_slow:?} ms, against {starved:?}"
+    );
 }
