@@ -19,4 +19,5 @@ An SOS from any wrong clock is thereby raised at its own coordinates, which sett
 `an_erased_alarm_of_an_unset_clock_*` in the simulation. The script that first showed it fails without the fix, and passes with it.
 
 **Cost.** A retry of such a press is raised again, and so is a state that is sent again after over two minutes. No fix is possible: they are the same input as new alarms, and a hidden one is worse. `open_N161_*` shows it.
+A clock that sticks at a time before its vehicle's latest position, by under ten years, has its identical rows taken for repeats: they are the input of a sound tracker that sends an old row again.
 For a week after a vehicle's erasure these rows lose their position, since they may be erased ones.

@@ -2,7 +2,7 @@
 //!
 //! An alarm is known by its vehicle, its name and the time that its tracker gave, and a press by its
 //! place too. A clock that stands still gives a new alarm the bytes of an old one, so a row is a repeat
-//! only if its clock is known to run, or if it is a prompt retry with a credible time. A new alarm
+//! only if its clock is known to run, or if it is a prompt retry from a clock that is set. A new alarm
 //! raises the vehicle's open alert anew, or else starts one.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +39,8 @@ const MEMORY_MS: Millis = 8 * DAY_MS;
 const SPANS_MAX: usize = 256;
 /// Earlier presses are known by their times alone.
 const PRESSES_MAX: usize = 256;
+/// Only times that are ahead and go backwards make more than two.
+const HALTS_MAX: usize = 16;
 /// By how many quarters of an hour a zone may be ahead of UTC.
 const ZONE_QUARTERS: std::ops::RangeInclusive<i64> = -48..=56;
 const SUBJECT: Subject = Subject::Guard(Rule::Alarm);
@@ -66,12 +68,13 @@ pub struct AlarmLog {
     presses: BTreeSet<(Millis, Alarms, Option<u32>)>,
     /// The same of those without a usable time, and when each came. One may come again with its zone.
     undated: BTreeMap<(Millis, Alarms, Option<u32>), Millis>,
-    halt: Option<Halt>,
+    /// One that is credible, and those that came ahead of their time, in the order of their arrival.
+    halts: Vec<Halt>,
     /// Its latest late position, while it is guarded.
     pub(super) last_kept: Option<Fix>,
 }
 
-/// The time of a vehicle's latest alarm, while it has sent no later one. Its clock may have stopped there.
+/// The time of an alarm, while its vehicle has sent no later one. Its clock may have stopped there.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Halt {
     time_ms: Millis,
@@ -87,7 +90,7 @@ struct Sent {
     alarm: Alarms,
     fix: Fix,
     received_ms: Millis,
-    /// If its clock has stopped at a credible time, how long before it the same name came.
+    /// If its clock is set and may have stopped, how long before it the same name came.
     pause_ms: Option<Millis>,
 }
 
@@ -113,14 +116,11 @@ impl AlarmLog {
     /// Those of a row's alarms that are not known to be repeats. Rows come in the order of their arrival.
     fn sift(&mut self, settings: &Settings, row: (Fix, Millis), heeded: Alarms) -> Vec<Sent> {
         let (fix, received_ms) = row;
-        if !fix.is_misdated(received_ms, settings.ahead_ms_max)
-            && self.halt.as_ref().is_none_or(|it| it.time_ms < fix.time_ms)
-        {
-            let heard_ms = BTreeMap::new();
-            self.halt = Some(Halt { time_ms: fix.time_ms, since_ms: received_ms, heard_ms });
+        if !fix.has_unset_clock(received_ms) {
+            self.note_time(settings, fix.time_ms, received_ms);
         }
         let sift = |alarm| {
-            let halt = self.halt.as_mut().filter(|it| it.time_ms == fix.time_ms);
+            let halt = self.halts.iter_mut().find(|it| it.time_ms == fix.time_ms);
             let pause_ms = halt.and_then(|it| {
                 let pause_ms = received_ms - it.heard_ms.insert(alarm, received_ms)?;
                 (received_ms - it.since_ms > Fix::RESENT_WITHIN_MS).then_some(pause_ms)
@@ -135,6 +135,21 @@ impl AlarmLog {
             (is_new || pause_ms.is_some()).then_some(sent)
         };
         fix.alarms.each().filter(|it| heeded.contains(*it)).filter_map(sift).collect()
+    }
+
+    /// A time that is ahead may be a slip. So it does not show that a credible one has passed, nor any
+    /// that comes after it.
+    fn note_time(&mut self, settings: &Settings, time_ms: Millis, received_ms: Millis) {
+        let new = Halt { time_ms, since_ms: received_ms, heard_ms: BTreeMap::new() };
+        let is_ahead = |it: &Halt| it.time_ms > it.since_ms + settings.ahead_ms_max;
+        self.halts.retain(|it| it.time_ms >= time_ms || (is_ahead(&new) && !is_ahead(it)));
+        let covers = |it: &Halt| it.time_ms == time_ms || !(is_ahead(it) || is_ahead(&new));
+        if !self.halts.iter().any(covers) {
+            self.halts.push(new);
+        }
+        if self.halts.len() > HALTS_MAX {
+            self.halts.remove(0);
+        }
     }
 
     /// Whether a press has been told whose time was this one's, but lacked its zone. Each excuses only one.
@@ -207,7 +222,7 @@ impl State {
         alarms.each().filter(|it| heeded.contains(*it)).any(|alarm| {
             let sent = Sent { alarm, fix, received_ms: now_ms, pause_ms: None };
             let lasts = |log: &AlarmLog| {
-                let heard_ms = log.halt.as_ref().and_then(|it| it.heard_ms.get(&alarm));
+                let heard_ms = log.halts.iter().filter_map(|it| it.heard_ms.get(&alarm)).max();
                 log.has_within(LASTING_MS, &sent)
                     || heard_ms.is_some_and(|it| now_ms - it <= LASTING_MS)
             };
@@ -323,18 +338,18 @@ impl State {
             self.alarm_logs.put(vehicle, log);
         }
         round.inquire_into_places();
-        let runs = |(vehicle, log): &(&Vehicle, &AlarmLog)| {
-            log.halt.as_ref().is_some_and(|halt| {
-                let seen = tracks.get(*vehicle).and_then(|it| it.last());
-                let last = self.guards.get(*vehicle).and_then(|it| it.contact.last.last());
-                [seen, last, log.last_kept.as_ref()]
-                    .iter()
-                    .flatten()
-                    .any(|it| it.time_ms > halt.time_ms)
-            })
+        let passed = |(vehicle, log): (&Vehicle, &AlarmLog)| {
+            let halt_ms = log.halts.iter().map(|it| it.time_ms).min()?;
+            let seen = tracks.get(vehicle).and_then(|it| it.last());
+            let last = self.guards.get(vehicle).and_then(|it| it.contact.last.last());
+            let known = [seen, last, log.last_kept.as_ref()].into_iter().flatten();
+            let latest_ms = known.map(|it| it.time_ms).max()?;
+            (latest_ms > halt_ms).then(|| (vehicle.clone(), latest_ms))
         };
-        for vehicle in Vec::from_iter(self.alarm_logs.iter().filter(runs).map(|it| it.0.clone())) {
-            self.alarm_logs.edit(&vehicle).into_iter().for_each(|it| it.halt = None);
+        for (vehicle, latest_ms) in Vec::from_iter(self.alarm_logs.iter().filter_map(passed)) {
+            if let Some(log) = self.alarm_logs.edit(&vehicle) {
+                log.halts.retain(|it| it.time_ms >= latest_ms);
+            }
         }
         for vehicle in &round.patrol.released {
             self.alarm_logs.edit(vehicle).into_iter().for_each(|it| it.last_kept = None);
@@ -374,9 +389,10 @@ impl State {
             let time_ms = ended.1;
             let heard_ms = latest_ms.keys().map(|it| (*it, arrived_ms)).collect();
             let last = guard.contact.last.last().filter(|it| it.time_ms <= time_ms);
-            let halt = last.map(|_| Halt { time_ms, since_ms: arrived_ms, heard_ms });
+            let halts =
+                Vec::from_iter(last.map(|_| Halt { time_ms, since_ms: arrived_ms, heard_ms }));
             let spans_ms = latest_ms.into_iter().map(|(it, ms)| (it, vec![[ms; 2]])).collect();
-            let log = AlarmLog { spans_ms, named, arrived_ms, halt, ..AlarmLog::default() };
+            let log = AlarmLog { spans_ms, named, arrived_ms, halts, ..AlarmLog::default() };
             self.alarm_logs.put(vehicle, log);
         }
     }

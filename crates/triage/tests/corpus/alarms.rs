@@ -88,7 +88,7 @@ fn each_press_of_an_unset_clock_counts() {
 #[test]
 fn a_press_of_a_clock_that_is_ahead_is_raised_once_at_its_own_place() {
     let sos = Fix { time_ms: fix_at(7_300).time_ms, ..placed(100, "sos") };
-    let entries = run(&mut truck(50, [(100, sos), (2_000, sos)]), 3_000, true);
+    let entries = run(&mut truck(50, [(100, sos), (130, sos), (219, sos)]), 3_000, true);
     let first = &entries[0].assessment;
     assert_eq!((&*course(&entries), first.raised_at), ("A.", Some(sos.point)));
     assert_eq!(first.silence.unwrap().last_fix_ms, fix_at(100).time_ms);
@@ -410,10 +410,39 @@ fn a_press_from_before_any_position_is_shown_at_one_that_came_with_it() {
     assert_eq!(entries[0].assessment.raised_at, Some(fix_at(200).point));
 }
 
+/// The course of a tracker whose only rows are these, each with its arrival and its time.
+fn of_rows(name: &str, rows: impl IntoIterator<Item = (i64, i64)>) -> String {
+    let row = |(at_s, s)| (at_s, Fix { time_ms: fix_at(s).time_ms, ..placed(100, name) });
+    course(&run(&mut truck(0, rows.into_iter().map(row)), 3_000, true))
+}
+
+/// N347. The true time passes the first two of these clocks.
 #[test]
-#[should_panic(expected = "N347")]
-fn open_n347_a_second_press_of_a_clock_that_stands_ahead_is_raised() {
-    let sos = Fix { time_ms: fix_at(3_700).time_ms, ..placed(100, "sos") };
-    let entries = run(&mut truck(0, [(100, sos), (1_000, sos)]), 3_000, true);
-    assert_eq!(course(&entries), "A.A.", "N347");
+fn each_alarm_of_a_clock_that_stands_ahead_is_raised_but_no_prompt_retry() {
+    for s in [200, 1_000, 3_700, 500_000] {
+        assert_eq!(of_rows("sos", [(100, s), (1_000, s)]), "A.A.", "{s}");
+        assert_eq!(of_rows("sos", [100, 101, 210, 400, 2_000].map(|it| (it, s))), "A+.A.", "{s}");
+        assert_eq!(of_rows("accident", [100, 130, 400, 2_000].map(|it| (it, s))), "A+.A.", "{s}");
+    }
+}
+
+#[test]
+fn a_state_of_a_clock_that_stands_ahead_keeps_its_alert_open() {
+    for s in [200, 1_000, 3_700] {
+        for every_s in [1, 30, 60] {
+            let rows = (100..1_500).chain(1_800..2_000).step_by(every_s).map(|it| (it, s));
+            assert_eq!(of_rows("jamming", rows), "A+.", "{s}, every {every_s} s");
+        }
+    }
+}
+
+#[test]
+fn a_time_that_is_ahead_neither_hides_a_stuck_clock_nor_doubles_a_running_one() {
+    for s in [100, 3_700] {
+        assert_eq!(of_rows("sos", [(100, 9_000), (120, s), (1_000, s)]), "A+.A.", "{s}");
+    }
+    assert_eq!(of_rows("sos", [(100, 100), (200, 9_000), (1_000, 100)]), "A+.A.");
+    assert_eq!(of_rows("sos", [(100, 3_700), (200, 3_800), (1_000, 3_700)]), "A+.");
+    let sos = placed(200, "sos");
+    assert_eq!(heard([(100, sos), (1_000, sos)]), "A.");
 }
