@@ -13,10 +13,13 @@ the broker gave it or the record was there before the group's first commit. One 
 
 **Test.** `only_a_timeless_alarm_from_before_the_group_is_dated_by_its_producer`.
 
+`open_n332_*`, in `cli/tests/processes/bridge.rs`, is an expected failure for what stays.
+
 **Cost.** A bridge asks Kafka three more questions before it reads, for up to 10 s. Such an alarm loses its position.
 
 **What stays.** A bridge that starts when its group has offsets trusts no producer's timestamp. So a replay, or a second bridge amid the first backlog, still raises old alarms.
 Their records are those of a live SOS from a producer whose clock is a month behind, written while the bridge was down, and that must not be lost.
-A topic with `LogAppendTime` has neither fault. A retained MQTT message has no timestamp, and may be a second old.
+A topic with `LogAppendTime` has neither fault. A retained MQTT message has no timestamp. Its flag says only that it was published before the subscription, a month or a second before.
+The packet is the same for both, and the second is a live SOS, so no fix is possible.
 
 **What was ruled out.** Keeping the end of the old records in the commits' metadata: `krafka` 0.28 writes that, but does not give it back.

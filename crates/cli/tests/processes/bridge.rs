@@ -9,11 +9,12 @@ use std::ops::Range;
 use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 
+use convoy_client::ConnectArgs;
 use convoy_formats::body::{self, BodyFormat};
 use convoy_service::{Code, IngestAnswer, Refusal};
 use rustix::process::Signal;
 
-use crate::support::{Listed, Running, Site, eventually, signal};
+use crate::support::{Listed, Running, Site, eventually, signal, status};
 
 fn broker_port(site: &Site) -> u16 {
     site.port + 40
@@ -222,6 +223,27 @@ fn a_retained_message_is_taken_once() {
         }
     }
     assert_eq!(site.read("refusals.jsonl").lines().count(), 1);
+}
+
+/// The broker delivers it as it would one that was published a moment before the bridge began.
+#[test]
+#[ignore = "needs mosquitto and mosquitto_pub"]
+#[should_panic(expected = "N332")]
+fn open_n332_an_old_retained_alarm_without_a_time_is_not_dated_now() {
+    let site = Site::new();
+    let (nodes, _broker) = (site.up("--nodes 1 --clock-speed 50"), start_broker(&site));
+    let url = &nodes[0].url;
+    let now_ms = || status(&ConnectArgs::of_urls([url])).now_ms;
+    publish_with(&site, "-t fleet/t -r", "{\"vehicle\":\"t\",\"alarm\":\"sos\"}\n");
+    let published_ms = now_ms();
+    eventually("time passes", || now_ms() > published_ms + 180_000);
+    let _bridge = start_bridge(&site, &nodes);
+    let stored_s = || {
+        let export = site.run(&format!("export --url {url} --late"));
+        export.lines().find_map(|it| it.strip_prefix("t,")?.split(',').next()?.parse::<f64>().ok())
+    };
+    eventually("it is stored", || stored_s().is_some());
+    assert!(stored_s().unwrap() * 1e3 < (published_ms + 120_000) as f64, "N332");
 }
 
 #[test]
