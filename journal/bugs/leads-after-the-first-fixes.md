@@ -7,11 +7,11 @@ State: open. None has been reproduced, unless it says so.
 - `read/tracks.rs` has no bound on the fixes of one read. Other routes have not been audited for memory.
 - An error in Kafka's OffsetFetch reads as no offset, so `--alerts-from-now` could skip alerts.
 - Seen: a column that fills a ring road raises nothing.
-- Seen once each: `alerts --after` with Unix seconds prints nothing; a Parquet decimal ID gets an exponent; OsmAnd reads a query's speed as m/s if the body is `{}`; publishing stalled for 7.8 s as a cut healed.
+- Seen once each: `alerts --after` with Unix seconds prints nothing; a Parquet decimal ID gets an exponent; publishing stalled for 7.8 s as a cut healed.
 - On a machine at a load of over 200, 13 fault scenarios did not recover within 90 s. No other promise but those of time was reported broken, but those 13 ended before their records were compared. The same binary passed all 13 on cores of its own. That fits [K45](late-peers-are-taken-for-dead.md).
 - N131 has no test in the project, since its script needs release 0.5.0.
 - Seen once, on seven starved nodes with the coordinator cut one way: the cluster raised `dark` in a slice with no fixes, and the reference did not. Nine targeted runs passed. The logged intake may not be the one that was used.
 - Seen once each: a cut-off coordinator logged `coordinating` in its stale term; ingest stopped after all three nodes restarted with one link cut; a recreated Kafka topic lost its first 100 records, on a mock without topic IDs.
 - `token revoke NAME` succeeds while a folder's token of that name works. Acknowledged alerts that outlive the retention return to attention. A lost partition's unhandled alerts leave the board.
-- A stuck clock's `jamming` alert ends after ten minutes while it is still sent. A replay omits an SOS with no earlier fix in view. With `retain 10min`, `verify` skipped routes in 7 of 14 runs.
+- A replay omits an SOS with no earlier fix in view. With `retain 10min`, `verify` skipped routes in 7 of 14 runs.
 - After K45's fix, at a load of about 140, `twelve-nodes` did not recover in 90 s, and `routes` stalled ingest for 3.7 s at a power loss. On three cores, builds from before and after that fix passed `twelve-nodes` alike. The slack, which lengthens a failover on a late cluster, may explain the stall.

@@ -13,7 +13,7 @@ use crate::body::Parsed;
 use crate::refusal::{Cause, Fault};
 use crate::row::{Field, Fields, InUtc, LengthUnit, Mapping, VAGUE, decimal, simplify};
 use crate::text::decoded;
-use crate::text::json::{self, Object, check_id, value_text};
+use crate::text::json::{self, Object, alarms_in, check_id, value_text};
 use crate::{ReadOptions, SpeedUnit};
 
 /// What senders add to a request, and what is known to hold neither a position nor its time.
@@ -49,6 +49,40 @@ pub enum Report {
     Refused { vehicle: Option<Vehicle>, reason: String },
     /// The same, of a request that has alarms.
     Unplaced { vehicle: Option<Vehicle>, reason: String, fix: crate::Stranded },
+}
+
+impl Report {
+    /// Refuses it for a fault of its whole request. That costs no alarm.
+    pub fn refuse(self, reason: &str) -> Self {
+        let reason = reason.into();
+        match self {
+            Self::Position { vehicle, fix } if !fix.alarms.is_empty() => {
+                let fix = Ok(Fix::unplaced(Some(fix.time_ms), fix.alarms));
+                Self::Unplaced { vehicle: Some(vehicle), reason, fix }
+            }
+            Self::Position { vehicle, .. } => Self::Refused { vehicle: Some(vehicle), reason },
+            Self::Heartbeat => Self::Refused { vehicle: None, reason },
+            Self::Refused { vehicle, .. } => Self::Refused { vehicle, reason },
+            Self::Unplaced { vehicle, fix, .. } => Self::Unplaced { vehicle, reason, fix },
+        }
+    }
+
+    /// Has a refusal tell of the alarms in a body that was not read.
+    fn losing(self, body: &[u8]) -> Self {
+        match (self, alarms_in(body)) {
+            (Self::Refused { vehicle, reason }, lost) if !lost.is_empty() => {
+                Self::Unplaced { vehicle, reason, fix: Err(lost) }
+            }
+            (report, _) => report,
+        }
+    }
+
+    fn time_ms(&self) -> Option<Millis> {
+        match self {
+            Self::Position { fix, .. } | Self::Unplaced { fix: Ok(fix), .. } => Some(fix.time_ms),
+            _ => None,
+        }
+    }
 }
 
 impl FromIterator<Report> for Parsed {
@@ -95,6 +129,8 @@ struct Request<'a> {
     /// Those of every level.
     alarms: Alarms,
     speed_unit: Option<SpeedUnit>,
+    /// Whether its speed is that of OsmAnd's JSON, and so in m/s. Others are in knots.
+    has_json_speed: bool,
     in_utc: InUtc,
     fault: Option<Fault>,
     /// Two names could be the time. An inner level's time settles that.
@@ -120,17 +156,20 @@ pub fn osmand(
     request.take_form(body);
     request.take_form(query.as_bytes());
     request.take_aliases(options);
-    vec![request.report(Some(now_ms), options, SpeedUnit::Knots)]
+    vec![request.report(Some(now_ms), options)]
 }
 
 fn osmand_json(query: &str, body: &[u8], now_ms: Millis, options: &ReadOptions) -> Vec<Report> {
-    let root = match Object::parse(body) {
-        Ok(root) => root,
-        Err(fault) => return vec![Report::Refused { vehicle: None, reason: fault.to_string() }],
-    };
     let (mut common, mut level) = (Request::default(), Request::default());
     common.take_form(query.as_bytes());
     common.take_aliases(options);
+    let root = match Object::parse(body) {
+        Ok(root) => root,
+        Err(fault) => {
+            common.fault = Some(fault);
+            return vec![common.report(Some(now_ms), options).losing(body)];
+        }
+    };
     level.take_json(&root, &[(Field::Vehicle, "device_id"), (Field::Time, "timestamp")]);
     level.take_others(&root, &["device_id", "location"]);
     let location = level.take_once(&root, "location");
@@ -148,10 +187,12 @@ fn osmand_json(query: &str, body: &[u8], now_ms: Millis, options: &ReadOptions) 
         common.others.clear();
     }
     if locations.is_empty() {
-        return vec![common.report(Some(now_ms), options, SpeedUnit::Mps)];
+        let unread = location.unwrap_or_default().as_bytes();
+        return vec![common.report(Some(now_ms), options).losing(unread)];
     }
-    let report = |location: &str| {
-        let (mut request, mut level) = (common.clone(), Request::default());
+    let own_alarms = std::mem::take(&mut common.alarms);
+    let report = |location: &str, alarms| {
+        let (mut request, mut level) = (Request { alarms, ..common.clone() }, Request::default());
         match Object::parse(location.as_bytes()) {
             Ok(location) => {
                 let coords = location.child("coords");
@@ -169,9 +210,17 @@ fn osmand_json(query: &str, body: &[u8], now_ms: Millis, options: &ReadOptions) 
             Err(fault) => level.fault = Some(fault),
         }
         request.take_level(level, options);
-        request.report(Some(now_ms), options, SpeedUnit::Mps)
+        request.report(Some(now_ms), options)
     };
-    locations.into_iter().map(report).collect()
+    let mut reports = Vec::from_iter(locations.iter().map(|it| report(it, Alarms::NONE)));
+    // The request's own alarms were raised once, so only its latest location has them.
+    if !own_alarms.is_empty() {
+        let alarmed = locations.iter().map(|it| report(it, own_alarms)).enumerate();
+        let latest =
+            alarmed.max_by_key(|(at, it)| (reports[*at] != Report::Heartbeat, it.time_ms()));
+        latest.into_iter().for_each(|(at, it)| reports[at] = it);
+    }
+    reports
 }
 
 const COORDINATES: [(Field, &str); 4] = [
@@ -189,29 +238,26 @@ const FRESH_MS: Millis = 5_000;
 /// Traccar gives a message without a fix the last one's place and `fixTime`. Its alarms are then a
 /// report of their own, at `deviceTime`, or each would be a repeat of the first.
 pub fn traccar(body: &[u8], options: &ReadOptions) -> Vec<Report> {
-    let (mut request, mut sent_ms) = (Request::default(), None);
-    match Object::parse(body) {
-        Ok(root) => {
-            let position = root.child("position");
-            request.take_json(&root.child("device"), &[(Field::Vehicle, "uniqueId")]);
-            request.take_json(&position, &COORDINATES);
-            let rest =
-                [(Field::Time, "fixTime"), (Field::Heading, "course"), (Field::Valid, "valid")];
-            request.take_json(&position, &rest);
-            let attributes = [
-                (Field::Approximate, "approximate"),
-                (Field::Alarm, "alarm"),
-                (Field::Alarm, "alarms"),
-            ];
-            request.take_json(&position.child("attributes"), &attributes);
-            let sent = position.get("deviceTime").filter(|_| !request.alarms.is_empty());
-            sent_ms = sent.and_then(|it| options.parse_time(&value_text(it)).ok());
+    let root = match Object::parse(body) {
+        Ok(root) => root,
+        Err(fault) => {
+            return vec![Report::Refused { vehicle: None, reason: fault.to_string() }.losing(body)];
         }
-        Err(fault) => request.fault = Some(fault),
-    }
+    };
+    let mut request = Request::default();
+    let position = root.child("position");
+    request.take_json(&root.child("device"), &[(Field::Vehicle, "uniqueId")]);
+    request.take_json(&position, &COORDINATES);
+    let rest = [(Field::Time, "fixTime"), (Field::Heading, "course"), (Field::Valid, "valid")];
+    request.take_json(&position, &rest);
+    let attributes =
+        [(Field::Approximate, "approximate"), (Field::Alarm, "alarm"), (Field::Alarm, "alarms")];
+    request.take_json(&position.child("attributes"), &attributes);
+    let sent = position.get("deviceTime").filter(|_| !request.alarms.is_empty());
+    let sent_ms = sent.and_then(|it| options.parse_time(&value_text(it)).ok());
     let own = Ok(Fix::unplaced(sent_ms, request.alarms));
     let is_copy = |fix: &Fix| sent_ms > Some(fix.time_ms + FRESH_MS);
-    match request.report(None, options, SpeedUnit::Knots) {
+    match request.report(None, options) {
         Report::Position { vehicle, fix } if is_copy(&fix) => {
             let reason = "the position is older than the message's alarm".into();
             let alarm = Report::Unplaced { vehicle: Some(vehicle.clone()), reason, fix: own };
@@ -297,6 +343,7 @@ impl<'a> Request<'a> {
             (self.texts[Field::Time as usize], self.time_fault) = ("".into(), level.time_fault);
             self.in_utc = level.in_utc;
         }
+        self.has_json_speed |= !level.texts[Field::Speed as usize].is_empty();
         for (field, text) in Field::ALL.into_iter().zip(level.texts) {
             self.set(field, text);
         }
@@ -420,12 +467,7 @@ impl<'a> Request<'a> {
 
     /// Reads the fix. As in a file, any mark can refuse it, but a last resort gives way to a better
     /// name.
-    fn read<'b>(
-        &'b self,
-        mut fields: Fields<'b>,
-        options: &ReadOptions,
-        unit: SpeedUnit,
-    ) -> Result<Fix, Fault> {
+    fn read<'b>(&'b self, mut fields: Fields<'b>, options: &ReadOptions) -> Result<Fix, Fault> {
         let best = self.best_ranks();
         let counts = |&&(field, rank, ..): &&GivenMark| {
             rank == best[field as usize] || field.always_counts(rank, options)
@@ -441,13 +483,14 @@ impl<'a> Request<'a> {
             fields.set_mark(*field, text.as_bytes(), *accuracy_unit);
             fields.check_quality(options)?;
         }
+        let unit = if self.has_json_speed { SpeedUnit::Mps } else { SpeedUnit::Knots };
         fields
             .read(options, self.speed_unit.unwrap_or(unit))
             .map(|(fix, _)| Fix { alarms: self.alarms, ..fix })
     }
 
     /// `now_ms` is the time of a fix that gives none, where the protocol allows that.
-    fn report(&self, now_ms: Option<Millis>, options: &ReadOptions, unit: SpeedUnit) -> Report {
+    fn report(&self, now_ms: Option<Millis>, options: &ReadOptions) -> Report {
         let mut digits = itoa::Buffer::new();
         let mut fields = Fields::all(|field| self.texts[field as usize].as_bytes(), self.in_utc);
         let mut options = Cow::Borrowed(options);
@@ -473,7 +516,7 @@ impl<'a> Request<'a> {
                         None => (Some(vehicle), Cause::Missing(Field::Lat).at(b"")),
                     }
                 }
-                (Ok(vehicle), None) => match self.read(fields, options, unit) {
+                (Ok(vehicle), None) => match self.read(fields, options) {
                     Ok(fix) => return Report::Position { vehicle, fix },
                     Err(fault) => (Some(vehicle), fault),
                 },

@@ -22,6 +22,7 @@ use crate::{Allowed, Api, ApiError, ApiState, scope};
 
 const BODY_BYTES_MAX: usize = 1 << 20;
 const QUERY_BYTES_MAX: usize = 8 << 10;
+const REASON_BYTES_MAX: usize = 160;
 
 /// Unknown parameters are ignored beside a position, and refused without one.
 #[derive(utoipa::IntoParams, utoipa::ToSchema)]
@@ -94,7 +95,7 @@ pub async fn osmand_post(
     let upload = api.service.learn_time().await.map_err(ApiError::from).and(upload);
     let (query, now_ms) = (query.unwrap_or_default(), api.service.now_ms());
     let read = move |media_type: &str, body: &[u8]| {
-        Ok(trackers::osmand(&query, Some(media_type), body, now_ms, &options(&query)?))
+        with_options(&query, |it| trackers::osmand(&query, Some(media_type), body, now_ms, it))
     };
     answer(&api, upload, read).await
 }
@@ -112,7 +113,8 @@ pub async fn traccar(
     upload: Result<Upload, ApiError>,
 ) -> Response {
     let query = query.unwrap_or_default();
-    answer(&api, upload, move |_, body| Ok(trackers::traccar(body, &options(&query)?))).await
+    answer(&api, upload, move |_, body| with_options(&query, |it| trackers::traccar(body, it)))
+        .await
 }
 
 /// The refusal of a position that was sent to `/`, as Traccar's own address would take it. The
@@ -126,32 +128,43 @@ pub fn misdirected(uri: &Uri) -> Option<ApiError> {
     })
 }
 
-fn options(query: &str) -> Result<ReadOptions, String> {
+/// Reads with the query's options. A bad one refuses each report, but the rest still find its alarms.
+fn with_options(
+    query: &str,
+    read: impl FnOnce(&ReadOptions) -> Vec<Report>,
+) -> Result<Vec<Report>, String> {
     if query.len() > QUERY_BYTES_MAX {
         return Err(format!("a query may have {QUERY_BYTES_MAX} bytes"));
     }
-    let mut options = ReadOptions::default();
+    let (mut options, mut fault) = (ReadOptions::default(), None);
     for (name, value) in form_urlencoded::parse(query.as_bytes()) {
-        match &*name {
-            "time_zone" => {
-                options.time_zone = Some(ReadOptions::parse_zone(&restore_plus(&value))?)
-            }
-            "accuracy_m_max" => {
-                let metres = value.parse().map_err(|_| "accuracy_m_max must be a whole number")?;
-                options.accuracy_m_max = Some(metres);
-            }
-            "satellites_min" | "time_format" | "date_order" if value.is_empty() => {}
-            "satellites_min" => {
-                let count = value.parse().map_err(|_| "satellites_min must be from 0 to 255")?;
-                options.satellites_min = Some(count);
-            }
-            "time_format" => options.time_format = Some(value.parse()?),
-            "date_order" => options.date_order = choice("date_order", Some(value.into()))?,
-            "vehicle_column" => options.vehicle_column = Some(value.into()),
-            _ => {}
-        }
+        fault = fault.or(set_option(&mut options, &name, &value).err());
     }
-    Ok(options)
+    let reports = read(&options);
+    let Some(mut reason) = fault else { return Ok(reports) };
+    // Each row of a batch repeats it.
+    reason.truncate(reason.floor_char_boundary(REASON_BYTES_MAX));
+    Ok(reports.into_iter().map(|it| it.refuse(&reason)).collect())
+}
+
+fn set_option(options: &mut ReadOptions, name: &str, value: &str) -> Result<(), String> {
+    match name {
+        "time_zone" => options.time_zone = Some(ReadOptions::parse_zone(&restore_plus(value))?),
+        "accuracy_m_max" => {
+            let metres = value.parse().map_err(|_| "accuracy_m_max must be a whole number")?;
+            options.accuracy_m_max = Some(metres);
+        }
+        "satellites_min" | "time_format" | "date_order" if value.is_empty() => {}
+        "satellites_min" => {
+            let count = value.parse().map_err(|_| "satellites_min must be from 0 to 255")?;
+            options.satellites_min = Some(count);
+        }
+        "time_format" => options.time_format = Some(value.parse()?),
+        "date_order" => options.date_order = choice("date_order", Some(value.into()))?,
+        "vehicle_column" => options.vehicle_column = Some(value.into()),
+        _ => {}
+    }
+    Ok(())
 }
 
 async fn answer(

@@ -70,12 +70,22 @@ fn each_press_reaches_the_webhook_and_undoes_a_resolve() {
 
 #[test]
 fn a_second_press_on_a_trackers_last_fix_is_told_and_verified_but_exported_once() {
+    press_twice(0);
+}
+
+/// N347
+#[test]
+fn a_second_press_of_a_clock_that_stands_ahead_is_told_and_verified_but_exported_once() {
+    press_twice(86_400_000);
+}
+
+fn press_twice(ahead_ms: i64) {
     let (site, (hook, messages)) = (Site::new(), receiver());
     let url = &site.up("--nodes 1 --clock-speed 50")[0].url;
     call(url, Method::PUT, "/v1/webhooks/pager", json!({"url": hook}));
     call(url, Method::POST, "/v1/tags", json!([{"vehicle": "t", "watched": true}]));
     let now_ms = || status(&ConnectArgs::of_urls([url])).now_ms;
-    let path = format!("/v1/osmand?id=t&lat=50&lon=8&alarm=sos&timestamp={}", now_ms());
+    let path = format!("/v1/osmand?id=t&lat=50&lon=8&alarm=sos&timestamp={}", now_ms() + ahead_ms);
     for (words, pause_ms) in [("has sent sos", 130_000), ("(2 alarms", 30_000)] {
         call(url, Method::GET, &path, Value::Null);
         let until_ms = now_ms() + pause_ms;
@@ -154,4 +164,30 @@ fn a_recent_log_of_alarms_that_lacks_its_zone_stores_none_until_that_is_given() 
     assert_eq!(stored(), 0);
     site.run(&format!("send a.csv --url {url} --time-zone UTC"));
     assert_eq!(stored(), 1);
+}
+
+/// N360
+#[test]
+fn a_bad_option_costs_a_trackers_position_but_not_its_alarm() {
+    let site = Site::new();
+    let url = &site.up("--nodes 1")[0].url;
+    let send = |query: String| {
+        let path = format!("/v1/osmand?lat=52&lon=13&alarm=sos&{query}");
+        let mut answer = call(url, Method::GET, &path, Value::Null);
+        assert_eq!(answer["saved"], 0, "{answer}");
+        answer["refused"][0].take()
+    };
+    let now = convoy_core::time::rfc3339(status(&ConnectArgs::of_urls([url])).now_ms);
+    for query in [
+        "id=a&time_zone=Nowhere".into(),
+        format!("id=b&time_zone=Nowhere&timestamp={now}"),
+        format!("id=c&time_zone=Nowhere&timestamp={}", now.replace('Z', "")),
+        "accuracy_m_max=far&id=d&deviceid=e&vehicle_column=id".into(),
+    ] {
+        let refusal = send(query);
+        assert!(refusal["reason"].to_string().contains("stored all the same"), "{refusal}");
+    }
+    let old = send("id=f&time_zone=Nowhere&timestamp=2026-06-01T10:00:00".into());
+    assert!(old["code"] == "alarm_lost" && old.to_string().contains("Nowhere"), "{old}");
+    assert_eq!(site.run(&format!("export --url {url} --late")).matches(",sos").count(), 4);
 }

@@ -17,6 +17,7 @@ pub(crate) use names::{
     Chosen, Field, InUtc, Mapping, Mark, VAGUE, is_wanted, leads_to_wanted, looks_required,
     may_name_a_time, simplify,
 };
+use serde_json::Value;
 pub use stranded::{Stranded, UNDATED_UNTIL_MS};
 
 use crate::refusal::{Cause, Fault};
@@ -236,14 +237,38 @@ pub(crate) fn is_nothing(text: &[u8]) -> bool {
     })
 }
 
-/// Each item of a list may say that there is none, as a table with gaps does by 0.0.
 fn alarms(text: &[u8]) -> Alarms {
+    match text.contains(&b'{').then(|| serde_json::from_slice(text)) {
+        Some(Ok(value)) => alarms_of_json(&value),
+        _ => alarms_of_list(text),
+    }
+}
+
+/// Each item of a list may say that there is none, as a table with gaps does by 0.0.
+fn alarms_of_list(text: &[u8]) -> Alarms {
     let one = |item: &[u8]| {
         let is_bare = |byte: &u8| !byte.is_ascii_whitespace() && !b"[]\"'".contains(byte);
         let word = &item[item.iter().position(is_bare)?..=item.iter().rposition(is_bare)?];
         (!is_nothing(word) && boolean(word) != Some(false)).then(|| Alarms::parse(word))
     };
     Alarms::items(text).filter_map(one).fold(Alarms::NONE, Alarms::union)
+}
+
+/// An object's key may name an alarm, whose value then says whether it is on.
+fn alarms_of_json(value: &Value) -> Alarms {
+    let member = |(key, value): (&String, &Value)| {
+        let (named, given) = (Alarms::named_in(key.as_bytes()), alarms_of_json(value));
+        match given.is_empty() || named.is_empty() {
+            true => given,
+            false => given.each().filter(|it| *it != Alarms::OTHER).fold(named, Alarms::union),
+        }
+    };
+    match value {
+        Value::Object(members) => members.iter().map(member).fold(Alarms::NONE, Alarms::union),
+        Value::Array(items) => items.iter().map(alarms_of_json).fold(Alarms::NONE, Alarms::union),
+        Value::String(text) => alarms_of_list(text.as_bytes()),
+        plain => alarms_of_list(plain.to_string().as_bytes()),
+    }
 }
 
 fn boolean(text: &[u8]) -> Option<bool> {

@@ -321,7 +321,7 @@ impl<'a> Parser<'a> {
 }
 
 /// Those that a text seems to name, which could not be read as a row.
-fn alarms_in(text: &[u8]) -> convoy_core::Alarms {
+pub(crate) fn alarms_in(text: &[u8]) -> convoy_core::Alarms {
     let is_key =
         |it: &[u8]| it.eq_ignore_ascii_case(b"alarm") || it.eq_ignore_ascii_case(b"alarms");
     let mut parts = text.split(|it| *it == b'"').skip_while(|it| !is_key(it)).skip(1);

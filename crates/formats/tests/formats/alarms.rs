@@ -263,3 +263,71 @@ fn a_request_without_a_time_is_dated_now_whatever_the_format_of_times() {
         );
     }
 }
+
+/// N361
+#[test]
+fn an_object_has_the_alarms_that_it_does_not_deny() {
+    for (value, expected) in [
+        (r#"{"sos":false}"#, ""),
+        (r#"{"sos": 0, "tow": "off", "panic": null, "door": {"open": false}}"#, ""),
+        (r#"[{"sos":false},{"tow":false}]"#, ""),
+        (r#"{"sos":true,"tow":false}"#, "sos"),
+        (r#"{"sos":false,"door":1}"#, "door"),
+        (r#"{"sos":false,"panic":true}"#, "other"),
+        (r#"[{"type":"sos"},"tow"]"#, "sos|tow"),
+        (r#"{"type":"panic"}"#, "other"),
+    ] {
+        let (usual, rest) =
+            (ReadOptions::default(), format!(r#""lat":1,"lon":2,"alarms":{value}"#));
+        let row = format!(r#"{{"vehicle":"a","ts":1780315200,{rest}}}"#);
+        assert_eq!(alarms(&row, &usual), [expected], "{value}");
+        assert_eq!(of_osmand("id=a", &format!("{{{rest}}}")), [expected], "{value}");
+    }
+}
+
+/// Each report's alarms, and what becomes of those that have no position.
+fn of_osmand(query: &str, body: &str) -> Vec<String> {
+    let describe = |report| match report {
+        Report::Position { fix, .. } => fix.alarms.to_string(),
+        Report::Unplaced { vehicle: Some(_), fix: Ok(fix), .. } => format!("kept {}", fix.alarms),
+        Report::Unplaced { fix, .. } => {
+            format!("lost {}", fix.map_or_else(|it| it, |it| it.alarms))
+        }
+        Report::Refused { .. } | Report::Heartbeat => "-".into(),
+    };
+    let reports = trackers::osmand(query, None, body.as_bytes(), NOON_MS, &ReadOptions::default());
+    reports.into_iter().map(describe).collect()
+}
+
+/// N362
+#[test]
+fn the_alarm_of_a_batch_belongs_to_its_latest_location() {
+    let at = |(age_s, lat): (i64, i32)| {
+        let time_ms = NOON_MS - 1_000 * age_s;
+        format!(r#"{{"timestamp":{time_ms},"coords":{{"latitude":{lat},"longitude":2}}}}"#)
+    };
+    for (locations, expected) in [
+        ([(30, 1), (20, 1), (10, 1)].map(at), ["", "", "sos"]),
+        ([(10, 1), (20, 1), (30, 1)].map(at), ["sos", "", ""]),
+        ([(30, 99), (10, 99), (20, 1)].map(at), ["-", "kept sos", ""]),
+        ([at((20, 1)), at((10, 1)), "{}".into()], ["", "sos", "-"]),
+        (["{}"; 3].map(String::from), ["-", "-", "kept sos"]),
+    ] {
+        let rest = format!(r#""device_id":"a","location":[{}]"#, locations.join(","));
+        assert_eq!(of_osmand("alarm=sos", &format!("{{{rest}}}")), expected);
+        assert_eq!(of_osmand("", &format!(r#"{{"alarm":"sos",{rest}}}"#)), expected);
+    }
+}
+
+/// N364
+#[test]
+fn the_alarm_of_a_request_that_cannot_be_read_is_kept_or_said_to_be_lost() {
+    let cut = r#"{"device_id":"a","location":{"extras":{"alarm":"sos"},"coo"#;
+    assert_eq!(of_osmand("id=a&alarm=sos", "{broken"), ["kept sos"]);
+    assert_eq!(of_osmand("id=a&alarm=sos", cut), ["kept sos"]);
+    assert_eq!(of_osmand("id=a", cut), ["lost sos"]);
+    assert_eq!(of_osmand("", r#"{"location":{"extras":{"alarm":"sos"}}}"#), ["lost sos"]);
+    assert_eq!(of_osmand("id=a&lat=1&lon=2", "{broken"), ["-"]);
+    let reports = trackers::traccar(cut.as_bytes(), &ReadOptions::default());
+    assert!(matches!(reports[..], [Report::Unplaced { fix: Err(Alarms::SOS), .. }]));
+}

@@ -238,3 +238,19 @@ fn a_request_may_repeat_its_vehicle_or_choose_among_two() {
 fn a_receivers_own_flag_counts() {
     assert!(reason(&osmand("id=a&lat=1&lon=2&gps_valid=0", "")).contains("not valid"));
 }
+
+/// N363
+#[test]
+fn a_speed_is_in_knots_in_the_query_and_in_metres_a_second_in_json() {
+    let at = r#""latitude":52.5,"longitude":13.4"#;
+    for (body, speed_cms) in [
+        ("{}".into(), 514),
+        (r#"{"batt":7,"speed":null}"#.into(), 514),
+        (format!(r#"{{"location":{{"coords":{{{at}}}}}}}"#), 514),
+        (r#"{"speed":2}"#.into(), 200),
+        (format!(r#"{{"location":{{"coords":{{{at},"speed":2}}}}}}"#), 200),
+    ] {
+        let reports = osmand("id=a+1&lat=52.5&lon=13.4&speed=10", &body);
+        assert_eq!(reports, [position(NOON_MS + 7, Some(speed_cms), None)], "{body}");
+    }
+}
