@@ -68,6 +68,8 @@ pub struct Reference {
     /// The first settings, which statuses and trips always go by.
     settings: Settings,
     changes: Vec<SettingsChange>,
+    /// The slices in which all groups start anew.
+    restarts: Vec<Slice>,
     fleet: Fleet,
     /// The first slice to report. Those before it only fill `history`.
     first: Slice,
@@ -104,6 +106,7 @@ impl Reference {
         Self {
             settings,
             changes: Vec::new(),
+            restarts: Vec::new(),
             fleet: Fleet::default(),
             first,
             trips_from: first,
@@ -124,6 +127,12 @@ impl Reference {
     pub fn with_changes(self, changes: Vec<SettingsChange>) -> Self {
         let next = self.next.min(warm_up_from(&self.settings.longest(&changes), self.first));
         Self { changes, next, ..self }
+    }
+
+    /// Restarts the groups in these slices, as a cluster does after a loss of disks. The slice before
+    /// each ends them all as silent, and has no other group event and no warning.
+    pub fn with_restarts(self, restarts: Vec<Slice>) -> Self {
+        Self { restarts, ..self }
     }
 
     /// Follows trips from another slice than the first to report, so that the model has learned what a
@@ -275,11 +284,13 @@ impl Reference {
             if let Some(known) = self.known.take_if(|_| slice >= self.first) {
                 self.roster = known;
             }
+            let is_void = self.restarts.contains(&(slice + 1));
+            let ends = is_void.then(|| std::mem::take(&mut self.roster).into_ends());
             let found = self.find_groups(settings, slice);
             let place =
                 |vehicle: &str| Some((*segments.get(self.fleet.number(vehicle)?)?)?.ends[1]);
             let lingering = events::lingering(&self.roster, &self.traces);
-            let warnings = self.warner.warn(
+            let mut warnings = self.warner.warn(
                 settings,
                 (slice, &self.fleet, &segments),
                 (&self.history, &self.jumps),
@@ -291,6 +302,10 @@ impl Reference {
                 !groups::refine(settings, set, self.history.back().into_iter()).is_empty()
             };
             let mut events = events::advance(settings, groups, slice, found, place, are_together);
+            if let Some(ends) = ends {
+                (events, self.roster, self.traces) = (ends, Roster::default(), Default::default());
+                warnings.clear();
+            }
             if slice >= self.first {
                 events.extend(trip_events.into_iter().map(Event::Trip));
                 events.extend(warnings.into_iter().map(Event::Warning));

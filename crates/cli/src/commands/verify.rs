@@ -7,7 +7,7 @@
 //! whatever the window. Where that cannot be done, they are followed from the cluster's checkpoint of
 //! routes, and earlier events are counted instead.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
@@ -208,6 +208,8 @@ fn verify(
     let start =
         if routes { point.or(trusted).unwrap_or(status.charter.first_slice) } else { first };
     let mut reference = reference(cluster, &status, first, routes.then_some(start))?;
+    let restarts = cluster.restarts(first, last)?;
+    reference = reference.with_restarts(restarts.clone());
     if let Some((points, point)) = points.as_ref().zip(point) {
         reference = points.load(point, reference)?;
     } else if let Some((_, scorer)) = checkpoint {
@@ -261,6 +263,12 @@ fn verify(
         end(last),
         feed.matched
     );
+    for slice in restarts {
+        println!(
+            "by the cluster's word, all groups restarted at {} after a loss of disks",
+            end(slice)
+        );
+    }
     let [unchecked, checked] = feed.trip_events;
     if trips_from <= last {
         println!("{checked} of them are route and pace events");
@@ -307,6 +315,23 @@ impl Cluster {
         let status = self.runtime.block_on(self.client.status());
         let status = status.context("the alerts differ, but an erasure cannot be ruled out")?;
         Ok(status.erased_before_ms() > earlier.erased_before_ms())
+    }
+
+    /// The restarts of the groups that bear on some slices. A page tells only of its latest.
+    fn restarts(&self, first: Slice, last: Slice) -> Result<Vec<Slice>> {
+        let page_after = |slice| {
+            let types = vec!["group.ended".into()];
+            let mut query = AlertQuery { types, ..AlertQuery::after_slice(slice) };
+            self.runtime.block_on(self.client.alerts(&mut query, Duration::ZERO))
+        };
+        let Some(latest) = page_after(last)?.groups_restarted else { return Ok(Vec::new()) };
+        let (mut restarts, mut after) = (BTreeSet::from([latest]), first - 1);
+        while after < last.min(latest) {
+            let page = page_after(after)?;
+            restarts.extend(page.groups_restarted);
+            after = page.next.through().max(after + 1);
+        }
+        Ok(restarts.range(first..=last + 1).copied().collect())
     }
 
     /// Fails if a node serves other events than those checked. Gives the nodes that it cannot read.

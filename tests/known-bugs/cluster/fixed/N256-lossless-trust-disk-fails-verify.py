@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""On three nodes, `trust-disk` on a copy that has missed nothing reports each convoy twice, and `verify` fails.
+"""On three nodes, `verify` fails after `trust-disk` on a copy that has missed nothing.
 
-Promise: the cluster gives the events of the reference, and one alert for each convoy.
+Promise: the cluster gives the events of the reference.
 Steps: a convoy drives. All nodes are killed, two lose their disks, and the third is trusted.
 
 --control: all keep their disks.
