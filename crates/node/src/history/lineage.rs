@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use convoy_core::Millis;
 use convoy_history::{
     Catalog, Edit, Fate, Journal, JournalEntry, Kind, Lineage, Statement, Timeline, has_all_since,
 };
@@ -35,10 +36,12 @@ pub const SLICE_NOTE: &str = "backup-slice-1";
 pub const RESTORED_NOTE: &str = "restored-as-1";
 pub(super) const FENCED: &str =
     "a restore of this cluster has taken over its objects; stop one of the two clusters";
-const TOKENS_WAIT: &str = "this restore takes no issued token and no sign-in until the object store \
+const TOKENS_WAIT: &str = "this cluster takes no issued token and no sign-in until the object store \
     tells which were revoked. If that is gone, give `convoy admin take-over --without-lease`, and revoke them again";
+const FIXES_WAIT: &str = "fixes from before the loss of disks are neither read nor taken until the object store \
+    tells which were erased. If that is gone, give `convoy admin take-over --without-lease`, and erase them again";
 
-fn awaits_store(node: &HistoryNode, lineage: &Lineage) -> bool {
+pub(super) fn awaits_store(node: &HistoryNode, lineage: &Lineage) -> bool {
     node.env.remote.is_some() && lineage.unheard.values().any(|it| *it == AWAITS_STORE)
 }
 
@@ -58,6 +61,28 @@ impl History {
         match awaits_store(node, &self.catalog().lineage) {
             true => Err(unavailable(TOKENS_WAIT)),
             false => Ok(()),
+        }
+    }
+
+    /// A shard's [`Self::require_replayed`], which also fails while erasures of what was received from
+    /// `from_ms` on may be in a silent store.
+    pub fn require_erasures(&self, node: &HistoryNode, from_ms: Millis) -> Result<()> {
+        self.require_replayed(node)?;
+        match from_ms < self.doubted_before_ms(node) {
+            true => Err(unavailable(FIXES_WAIT)),
+            false => Ok(()),
+        }
+    }
+
+    /// The log may have yet to learn of erasures with bounds up to this.
+    pub fn doubted_before_ms(&self, node: &HistoryNode) -> Millis {
+        if self.require_replayed(node).is_err() {
+            return Millis::MAX;
+        }
+        let state = self.state.lock();
+        match awaits_store(node, &state.catalog.lineage) {
+            true => state.awaits_store_since_ms.unwrap_or(Millis::MAX),
+            false => Millis::MIN,
         }
     }
 
@@ -109,19 +134,20 @@ impl Call for AskDescent {
 /// What an operator should know of a restored log.
 pub(super) fn warnings(
     node: &HistoryNode,
-    lineage: &Lineage,
+    history: &History,
 ) -> impl Iterator<Item = &'static str> + use<> {
+    let lineage = &history.catalog().lineage;
     let blind = "this restore has found no journal, so vehicles that were erased after its backup \
         may be back, and so may revoked tokens. Erase and revoke them again, and then give `convoy admin take-over`";
     let left = "erased fixes remain in the objects of the cluster that this one was restored \
         from. If that is gone, `convoy admin take-over` deletes them";
     let has_left = lineage.has_left_fixes && node.env.remote.is_some();
-    let rehearsed = "an earlier drill on these machines has erased vehicles or revoked tokens, which this \
-        restore still has. Erase or revoke them again if that was meant, and then give `convoy admin take-over`";
+    let rehearsed = "an earlier drill on these machines has erased vehicles, which this \
+        restore still has. Erase them again if that was meant, and then give `convoy admin take-over`";
     let has = |is_drills| lineage.unheard.values().any(|it| (*it == NOT_REPEATED) == is_drills);
     let waits = awaits_store(node, lineage);
     let all = [
-        (waits, TOKENS_WAIT),
+        (waits, if history.group == CONTROL { TOKENS_WAIT } else { FIXES_WAIT }),
         (has(false) && !waits, blind),
         (has(true), rehearsed),
         (has_left, left),
@@ -137,7 +163,7 @@ pub(super) fn authors(lineage: &Lineage, journal: &Journal, own: Timeline) -> BT
 }
 
 pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica) {
-    let mut followed: Option<((usize, usize, usize), Instant)> = None;
+    let mut followed: Option<((usize, usize, usize, bool), Instant)> = None;
     let mut asked = BTreeSet::new();
     loop {
         let is_replayed = history.is_resumed(node);
@@ -147,7 +173,8 @@ pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica
             let nodes =
                 node.view().ok().filter(|_| is_drill).map_or(0, |it| it.topology.nodes.len());
             let orders = state.catalog.erased.len() + state.revocations.0;
-            ((orders, state.missed_objects().count(), nodes), is_drill)
+            let waits = awaits_store(node, &state.catalog.lineage);
+            ((orders, state.missed_objects().count(), nodes, waits), is_drill)
         };
         if !replica.state().leading || node.known_charter().is_err() {
             followed = None;

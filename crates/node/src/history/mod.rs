@@ -66,6 +66,7 @@ crate::rpc::calls! {
     203 => lineage::AskDescent,
     204 => resume::AskRestored,
     205 => journal::NoteRevocations,
+    206 => recall::ForgoStore,
 }
 
 /// How long a file outlasts its merge, for the exports and backups that are under way.
@@ -146,6 +147,8 @@ struct State {
     journaled: usize,
     /// The latest term in which this leader has asked the nodes for their journals.
     recalled_in_term: Option<u64>,
+    /// When this copy first saw that its log awaits the store. What that has missed was ordered earlier.
+    awaits_store_since_ms: Option<Millis>,
     /// How often this node has been told of revocations, and the real time that had passed by the last.
     revocations: (usize, Millis),
     /// From when on each running export needs the fixes, and when its word lapses.
@@ -415,7 +418,7 @@ impl HistoryNode {
             )
         };
         let waiting = cramped.iter().map(|job| format!("{job} waits for room on the disk"));
-        let undone = copies.values().flat_map(|it| lineage::warnings(self, &it.catalog().lineage));
+        let undone = copies.values().flat_map(|it| lineage::warnings(self, it));
         let undone = BTreeSet::from_iter(undone).into_iter().map(String::from);
         awaited.into_iter().map(unfound).chain(waiting).chain(undone).collect()
     }

@@ -2,21 +2,28 @@
 //!
 //! Every node's journal has them. A log that has lost its majority serves no read that they bear on, and
 //! takes no new voter, until its leader has asked. So a restart or a new leader cannot skip that.
+//!
+//! The lost disks may have been the only ones to have an order. So if the store is silent, the catalog notes
+//! that the log awaits it. The log then takes voters, fixes and slices, and only those reads wait.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use convoy_history::{Journal, Lineage};
+use bytes::Bytes;
+use convoy_core::Millis;
+use convoy_history::{Edit, Journal, JournalEntry, Lineage, Timeline};
 use convoy_net::Address;
-use convoy_replica::Replica;
+use convoy_replica::{GroupId, Replica};
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::journal::{ReadJournal, Stored};
-use super::lineage::{Heir, authors};
+use super::journal::{ReadJournal, Stored, spread_revocations};
+use super::lineage::{Heir, authors, awaits_store};
 use super::read::HEAD_START;
 use super::remote::INTERVAL;
-use super::resume::{ASKED_AT_ONCE, ask_each};
+use super::resume::{ASKED_AT_ONCE, AWAITS_STORE, ask_each};
 use super::{History, HistoryNode};
-use crate::rpc::Result;
+use crate::rpc::{Call, Fault, Result};
 use crate::topology::Role;
 
 impl History {
@@ -34,18 +41,32 @@ impl History {
             && self.is_resumed(node)
             && self.state.lock().recalled_in_term != Some(state.term)
     }
+
+    fn note_wait(&self, node: &HistoryNode) {
+        let waits = awaits_store(node, &self.catalog().lineage) && node.known_charter().is_ok();
+        let now_ms = waits.then(|| node.readers_ms());
+        let since_ms = &mut self.state.lock().awaits_store_since_ms;
+        *since_ms = since_ms.filter(|_| waits).or(now_ms);
+    }
 }
 
 pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica) {
     let (heir, mut unheard) = (Heir { node, history, replica }, BTreeSet::new());
+    let mut resumed_in_term = None;
     loop {
         let (changed, state) = (replica.changed(), replica.state());
+        history.note_wait(node);
+        if state.leading && node.known_charter().is_ok() && !history.is_resumed(node) {
+            resumed_in_term = Some(state.term);
+        }
         if state.leading
             && history.is_resumed(node)
             && let Ok(view) = node.view()
         {
             let is_new = history.state.lock().recalled_in_term != Some(state.term);
             let members = || view.topology.by_address().into_keys().cloned();
+            // A restore has just judged for itself whether it needs the store.
+            let needs_store = history.awaits_recall(node) && resumed_in_term != Some(state.term);
             if history.awaits_recall(node) {
                 unheard = members().collect();
             } else if is_new && node.host.is_disk_trusted() {
@@ -56,6 +77,7 @@ pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica
             let asked = Vec::from_iter(asked.cloned());
             if !asked.is_empty()
                 && let Ok(heard) = heir.recall(&history.catalog().lineage, &asked).await
+                && (!needs_store || heard.has_store || heir.await_store().await.is_ok())
             {
                 unheard.retain(|at| !heard.disks.contains_key(at));
                 history.state.lock().recalled_in_term = Some(state.term);
@@ -86,6 +108,63 @@ impl Heir<'_> {
         let journal = Journal::from_iter(heard.disks.values().chain(&in_store).flatten().copied());
         let authors = authors(lineage, &journal, own);
         self.replay(&journal, |it| *it == own || authors.contains(it)).await?;
+        if lineage.is_drill() {
+            self.keep_drills_revocations(&heard, |it| *it != own && !authors.contains(it)).await?;
+        }
         Ok(heard)
+    }
+
+    /// Makes the revocations of earlier drills on these machines its own. Unlike an erasure, one that
+    /// was only tried out destroys nothing, since a new token can be issued.
+    async fn keep_drills_revocations(
+        &self,
+        heard: &Heard,
+        is_drill: impl Fn(&Timeline) -> bool,
+    ) -> Result<()> {
+        let on_disks = heard.disks.values().flatten().filter(|it| is_drill(&it.0));
+        let journal = Journal::from_iter(on_disks.copied());
+        let revoked = Vec::from_iter(journal.iter().filter_map(|(_, entry)| match entry {
+            JournalEntry::Revoked(token) => Some(*token),
+            _ => None,
+        }));
+        if !revoked.is_empty() {
+            self.replay(&journal, |_| true).await?;
+            // Only a later restore on other machines needs this.
+            spread_revocations(self.node, revoked, Millis::MIN).await.ok();
+        }
+        Ok(())
+    }
+
+    /// [`Self::learn`] ends the wait.
+    async fn await_store(&self) -> Result<()> {
+        let (own, has_store) = (self.node.view()?.cluster, self.node.env.remote.is_some());
+        self.edit(|catalog| {
+            let mut lineage = catalog.lineage.clone();
+            let is_news = lineage.unheard.insert(own, AWAITS_STORE).is_none();
+            (has_store && is_news).then_some(Edit::Lineage(lineage))
+        })
+        .await
+    }
+}
+
+/// Tells a log's leader to go on without what a silent store may have. The reply says if it had waited.
+#[derive(Serialize, Deserialize)]
+pub struct ForgoStore(pub(super) GroupId);
+
+impl Call for ForgoStore {
+    type Reply = bool;
+
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<bool> {
+        let (history, own) = (&*node.of(self.0)?, node.view()?.cluster);
+        let replica = &*node.replica(self.0).ok_or(Fault::Elsewhere(None))?;
+        replica.read_barrier().await?;
+        let has_waited = history.catalog().lineage.unheard.contains_key(&own);
+        let heir = Heir { node, history, replica };
+        heir.edit(|catalog| {
+            let mut lineage = catalog.lineage.clone();
+            lineage.unheard.remove(&own).map(|_| Edit::Lineage(lineage))
+        })
+        .await?;
+        Ok(has_waited)
     }
 }

@@ -25,7 +25,7 @@ use crate::topology::{CONTROL, Role, Topology};
 
 /// Among a lineage's `unheard`, the bound of a drill whose erasures were found. No journal vouches for it.
 pub(super) const NOT_REPEATED: Millis = Millis::MIN;
-/// Likewise, that of a timeline whose revocations only the store can have, which has not answered.
+/// Likewise, that of a timeline whose revocations or erasures only the store can have, which has not answered.
 pub(super) const AWAITS_STORE: Millis = Millis::MIN + 1;
 /// Every shard asks, so a large cluster's nodes are asked a few at a time.
 pub(super) const ASKED_AT_ONCE: usize = 16;
@@ -75,16 +75,6 @@ fn is_unused(topology: &Topology, log: GroupId) -> bool {
     let Some(Role::Shard(shard)) = topology.role(log) else { return false };
     let maps = &topology.shard_maps;
     shard >= maps.founders && maps.past.iter().all(|(it, _)| it.to != shard)
-}
-
-/// The drills that have revoked further tokens in a journal of the control log.
-fn revoking_drills(lineage: &Lineage, journal: &Journal, own: Timeline) -> Vec<(Timeline, Millis)> {
-    let authors = &authors(lineage, journal, own) | &[own].into();
-    let is_left = |entry| {
-        matches!(entry, JournalEntry::Revoked(_))
-            && authors.iter().all(|it| !journal.contains(&(*it, entry)))
-    };
-    journal.iter().filter(|it| is_left(it.1)).map(|it| (it.0, NOT_REPEATED)).collect()
 }
 
 /// A log's journals on some disks, and in the store if that is to be asked.
@@ -144,8 +134,6 @@ impl Heir<'_> {
                     stored.is_some() && !heard.has_store && 2 * vouching.count() <= holders.len()
                 });
                 lineage.unheard.values_mut().for_each(|it| *it = AWAITS_STORE);
-                let on_disks = heard.disks.into_values().flatten().collect();
-                lineage.unheard.extend(revoking_drills(&lineage, &on_disks, own));
             } else {
                 lineage.unheard.clear();
             }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use convoy_core::Millis;
 use convoy_history::{Catalog, Edit, JournalEntry, Leases, Lineage, Segment, Statement, Timeline};
 use convoy_replica::GroupId;
-use convoy_service::ServiceError;
+use convoy_service::{Descent, ServiceError};
 use futures::future::try_join_all;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -24,8 +24,9 @@ use tokio::time::sleep;
 use super::History;
 use super::HistoryNode;
 use super::bucket::ask;
-use super::journal::{RENEWAL_PAUSE, Stored, read_lease, spread};
+use super::journal::{RENEWAL_PAUSE, Stored, founded_as, read_lease, spread};
 use super::lineage::{FENCED, Heir, authors, descent};
+use super::recall::ForgoStore;
 use super::remote::{Survey, file_name, of_logs_from, survey};
 use crate::RemoteStore;
 use crate::rpc::{Call, Fault, Result, unavailable};
@@ -59,14 +60,7 @@ pub async fn take_over(node: &HistoryNode, waivers: Waivers) -> Result<()> {
         read_leases(node, BTreeSet::from_iter(rivals).into_iter()).await
     };
     let leases = match leases.await {
-        // A store that was lost with the original must not keep alerts from the webhooks.
-        Err(fault) if without_lease && descent(node).await?.is_drill => {
-            node.ask(CONTROL, &TakeOver(CONTROL, Leases::new())).await?;
-            return rejected(format!(
-                "this cluster delivers webhooks from here on, but could not take over the objects, \
-                 so give the order again later: {fault}"
-            ));
-        }
+        Err(fault) if without_lease => return go_on_without_store(node, fault).await,
         leases => leases?,
     };
     if let Some((rival, _)) = leases.iter().find(|(_, lease)| lease.is_none() && !without_lease) {
@@ -113,6 +107,26 @@ pub async fn take_over(node: &HistoryNode, waivers: Waivers) -> Result<()> {
         delete(node, &stored, &leases, &orphan.location).await?;
     }
     Ok(())
+}
+
+/// A store that was lost with the original, or with most disks, must not keep alerts from the webhooks,
+/// nor tokens and fixes from their users.
+async fn go_on_without_store(node: &HistoryNode, fault: Fault) -> Result<()> {
+    let (view, Descent { is_drill, .. }) = (node.view()?, descent(node).await?);
+    if is_drill {
+        node.ask(CONTROL, &TakeOver(CONTROL, Leases::new())).await?;
+    }
+    let forgo = async |group| node.ask(group, &ForgoStore(group)).await;
+    let waited = try_join_all((0..view.topology.groups.len() as GroupId).map(forgo)).await;
+    if is_drill {
+        return rejected(format!(
+            "this cluster delivers webhooks from here on, but could not take over the objects, \
+             so give the order again later: {fault}"
+        ));
+    }
+    // A cluster that was never restored has nothing else to take over.
+    let is_done = waited?.contains(&true) && view.cluster == founded_as(node)?;
+    if is_done { Ok(()) } else { Err(fault) }
 }
 
 fn store(node: &HistoryNode) -> Result<&RemoteStore> {

@@ -173,7 +173,7 @@ impl Call for ListArchive {
         let Self(query) = self;
         let copy = node.shards.copy(query.shard)?;
         let history = node.histories.of(node.log_of(query.shard)?)?;
-        history.require_replayed(&node.histories)?;
+        history.require_erasures(&node.histories, query.window.start)?;
         crate::ingest::leader::settle_until(&node.ingest, query.shard, query.window.end).await?;
         copy.replica.read_barrier().await?;
         let erased_count = history.catalog().erased.len();

@@ -211,12 +211,12 @@ impl Call for SearchNearby {
             (Sieve { search: search.clone(), only, kept, room, seat }, <[Tracks; 2]>::default());
         let (copy, history) =
             (node.shards.copy(self.shard)?, node.histories.of(node.log_of(self.shard)?)?);
-        history.require_replayed(&node.histories)?;
+        let from_ms = search.times_ms.start - settings.ahead_ms_max;
+        history.require_erasures(&node.histories, from_ms)?;
         copy.replica.read_barrier().await?;
         let timely_ms = settings.lateness_ms + settings.slice_ms;
         for (kind, delay_ms) in [(Kind::Fixes, timely_ms), (Kind::Late, LATE_AGE_MS_MAX)] {
-            let window =
-                search.times_ms.start - settings.ahead_ms_max..search.times_ms.end + delay_ms;
+            let window = from_ms..search.times_ms.end + delay_ms;
             let vehicles = sieve.only.as_ref().map(|it| it.iter().cloned().collect());
             let query = Query { shard: self.shard, kind, window, vehicles };
             let look = |it: &State| (query.sources(it, &history), it.archive.late().clone());

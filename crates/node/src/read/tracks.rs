@@ -169,7 +169,7 @@ impl Call for ReadTracks {
         let late =
             Query { kind: Kind::Late, window: query.window.start..late_until_ms, ..query.clone() };
         let history = node.histories.of(node.log_of(self.shard)?)?;
-        history.require_replayed(&node.histories)?;
+        history.require_erasures(&node.histories, query.window.start)?;
         let look = copy.machine.peek(|state| {
             let (mut sources, mut erasures) = query.sources(state, &history);
             // One stays listed for as long as a file that it covers is lost.

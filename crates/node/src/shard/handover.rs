@@ -203,7 +203,7 @@ impl Call for CanGive {
     async fn serve(self, node: &Arc<ShardNode>, _: Bytes) -> Result<bool> {
         let copy = node.copy(self.0)?;
         copy.replica.read_barrier().await?;
-        node.histories.of(node.log_of(self.0)?)?.require_replayed(&node.histories)?;
+        node.histories.of(node.log_of(self.0)?)?.require_erasures(&node.histories, i64::MIN)?;
         let trips = copy.machine.glance(|state| state.trips.clone()).await;
         Ok(node.env.compute.run(move || trips.can_release()).await)
     }

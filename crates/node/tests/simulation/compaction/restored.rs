@@ -770,14 +770,69 @@ fn a_revocation_is_in_the_store_by_its_answer_unless_that_is_silent() {
 }
 
 #[test]
-fn a_restore_warns_of_a_token_that_an_earlier_drill_has_revoked() {
-    run_all(0..1, async |seed| {
+fn a_token_that_a_drill_has_revoked_stays_revoked_in_the_next_restore_on_its_machines() {
+    run_all(0..2, async |seed| {
         let story = story_of_a_revocation(seed).await;
         story.restore_in_place().await;
         assert_eq!(story.original.heal().await.warnings, [""; 0]);
         revoke(&*story.original.node(0).unwrap(), 2).await;
         story.restore_in_place().await;
-        until_it_says(&story.original, "an earlier drill").await;
+        assert!(tokens(&*story.original.node(0).unwrap()).await.is_empty());
+        assert_eq!(story.original.heal().await.warnings, [""; 0]);
+    });
+}
+
+/// The last copy has missed an erasure and a revocation, which only the store has.
+#[test]
+fn a_last_copy_waits_for_a_dead_store_with_what_it_may_have_missed_and_with_nothing_else() {
+    run_all(0..2, async |seed| {
+        let story = Story::new(1).await;
+        let cluster = &story.original;
+        issue(&*cluster.node(0).unwrap(), &[1, 2], None).await;
+        sleep(seconds(5.0)).await;
+        cluster.crash(0);
+        sleep(seconds(5.0)).await;
+        cluster.node(1).unwrap().order(Order::Erase { vehicle: "brief".into() }).await.unwrap();
+        revoke(&*cluster.node(1).unwrap(), 1).await;
+        (1..3).for_each(|server| cluster.crash(server));
+        (1..3).for_each(|server| cluster.servers[server].disk.wipe());
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6));
+        for server in 0..3 {
+            cluster.start(server).await;
+        }
+        sleep(seconds(5.0)).await;
+        order(cluster, Order::TrustDisk).await.unwrap();
+        cluster.until("there are three copies", Cluster::is_redundant).await;
+        // The wait outlasts the copy that began it.
+        cluster.crash(0);
+        sleep(seconds(30.0)).await;
+        cluster.start(0).await;
+        sleep(seconds(30.0)).await;
+
+        let node = cluster.node(1).unwrap();
+        assert_eq!(timeout(seconds(10.0), tokens(&*node)).await.ok(), None);
+        assert!(export(cluster).await.is_err());
+        assert_eq!(node.ingest("", story.brief.clone()).await.verdicts, [Verdict::Deferred]);
+        let (mut fresh, now_ms) = (FixBatch::default(), node.now_ms());
+        fresh.push(b"fresh", &Fix::new(now_ms, Point::from_degrees(50.0, 8.0))).unwrap();
+        assert_eq!(node.ingest("", fresh.clone()).await.verdicts, [Verdict::Saved]);
+        assert_eq!(node.ingest("", fresh).await.verdicts, [Verdict::Repeat]);
+        assert_eq!(node.tracks(vec!["fresh".into()], now_ms, now_ms + 1).await.unwrap().len(), 1);
+        let status = until_it_says(cluster, "tells which were erased").await;
+        assert!(status.lag_slices <= 1);
+
+        if seed == 1 {
+            let waiver = Order::TakeOver { without_lease: true, accept_loss: false };
+            order(cluster, waiver).await.unwrap();
+            assert_eq!(tokens(&*node).await, [1, 2]);
+            first_export(cluster).await;
+        }
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(0.0));
+        if seed == 1 {
+            erased(cluster).await;
+        }
+        assert!(first_export(cluster).await.iter().all(|row| row.0 != b"brief"));
+        assert_eq!(tokens(&*node).await, [2]);
     });
 }
 
