@@ -1,15 +1,15 @@
-# N253: a drill's revocation is undone by the next restore, with no warning
+# N253: a drill's revocation is undone by the next restore
 
-State: fixed
+State: fixed, for a restore on that drill's machines
 
 **Found by** an independent tester (a model).
 
 **How it showed.** Restore, revoke, restore again: the token worked, and status had no warning.
 
-**Cause.** What a drill tries out binds no other restore, by design. But only shards looked for what they had left out.
+**Cause.** What a drill did bound no other restore. That rule is for erasures, where a trial would destroy history. The first answer was only a warning.
 
-**Fix.** The control log looks too, and status gives the same warning as for an erasure.
+**Fix.** A restore repeats every revocation in its nodes' journals, and writes it down as its own. The warning has gone.
 
-**Test.** `a_restore_warns_of_a_token_that_an_earlier_drill_has_revoked`, in `simulation/compaction/restored.rs`.
+**Test.** `a_token_that_a_drill_has_revoked_stays_revoked_…`, in `simulation/compaction/restored.rs`.
 
-**Cost.** None.
+**Cost.** A token that was revoked as a trial must be issued anew. A drill on other machines still binds nobody, since it may run beside its original.

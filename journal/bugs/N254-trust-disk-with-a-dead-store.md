@@ -1,14 +1,18 @@
 # N254: `trust-disk` while the store is down undoes erasures and revocations until it is back
 
-State: open
+State: fixed
 
 **Found by** an independent tester (a model).
 
 **How it showed.** Of three nodes, the survivor had missed both. The vehicle was exported and the token worked, until the store answered.
 
-**Cause.** A log that goes on from a stale copy gives the store 2 s.
+**Cause.** A log that went on from a stale copy gave the store 2 s.
 
-**Fix.** None has been built. The log could note in its catalog that it awaits the store, as in [N251](N251-dead-store-lets-a-revoked-token-in.md).
-But no disk can vouch for a stale copy, so an outage of two nodes and the store would lock out every sender with an issued token. A cluster that was never restored has no order to end that wait, and would need one.
+**Fix.** It now notes in its catalog that it awaits the store, as in [N251](N251-dead-store-lets-a-revoked-token-in.md), so the wait outlasts restarts and leaders.
+No disk can vouch for a stale copy. Only what a missed order could cover waits: tokens, and fixes from before the wait. So the live map is back within minutes.
+`take-over --without-lease` ends the wait, also in a cluster that was never restored.
 
-**Test.** `tests/known-bugs/open/N254-*.py`, an expected failure.
+**Tests.** `tests/known-bugs/cluster/fixed/N254-*.py`, which was an expected failure, and `a_last_copy_waits_for_a_dead_store_…` in `simulation/compaction/restored.rs`.
+
+**Cost.** With most disks of a log lost and the store down, issued tokens get 503, senders' too, earlier fixes cannot be read, a backlog gets `retry`, and no shard splits.
+That is also so if the copy had missed nothing. A new call, 206.

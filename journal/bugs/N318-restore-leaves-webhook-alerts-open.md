@@ -17,3 +17,5 @@ An alert that the backup had foretold of that slice is sent again, which no test
 
 **What is left.** A receiver that ignores the message keeps those alerts open. Backups of 0.6.0 and earlier do not tell their last slice, so their restores send none.
 A start from before the backup that the original released after it is not covered.
+
+**Expected failure.** `tests/known-bugs/upgrade/open/N318-*.py`, for a backup of 0.6.0.

@@ -11,3 +11,6 @@ State: open. No fix has been built.
 **A fix** needs a stage that deals the rosters back to the shards. It would spare few groups in a small cluster: with half of the shards lost, one convoy of five in 32 has no member on them.
 
 **Expected failure.** `open_w4_…` in `simulation/lost_logs.rs`.
+
+**After a `trust-disk` that loses nothing** ([N256](N256-lossless-trust-disk-fails-verify.md)) the restart cannot be left out. The last copy's disk is the same whether or not the lost ones published more slices,
+and if they did, readers hold groups that only a restart ends.

@@ -70,6 +70,17 @@ pub struct Revocation {
     pub expires_ms: Millis,
 }
 
+/// A period of retention that has been ordered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Period {
+    /// The latest that was settled by then.
+    pub slice: Slice,
+    /// Otherwise it is that of the alerts.
+    pub of_fixes: bool,
+    /// 0 is for ever.
+    pub seconds: u64,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum JournalEntry {
     Erased(Record),
@@ -81,8 +92,9 @@ pub enum JournalEntry {
     Fenced,
     /// The one entry that is not empty. It holds the latest [`Statement`].
     Statement,
-    /// Only the control log has these.
+    /// Only the control log has these and the next.
     Revoked(Revocation),
+    Retained(Period),
 }
 
 impl JournalEntry {
@@ -94,6 +106,10 @@ impl JournalEntry {
             Self::Fenced => "fenced".into(),
             Self::Statement => "statement".into(),
             Self::Revoked(it) => format!("revoked.{}.{:032x}", it.expires_ms, it.digest),
+            Self::Retained(it) => {
+                let kind = if it.of_fixes { "fixes" } else { "alerts" };
+                format!("retained.{kind}.{}.{}", it.slice, it.seconds)
+            }
         };
         format!("{timeline:016x}.{rest}")
     }
@@ -115,6 +131,11 @@ impl JournalEntry {
             ["revoked", expires_ms, digest] => Self::Revoked(Revocation {
                 expires_ms: expires_ms.parse().ok()?,
                 digest: u128::from_str_radix(digest, 16).ok()?,
+            }),
+            ["retained", kind @ ("fixes" | "alerts"), slice, seconds] => Self::Retained(Period {
+                slice: slice.parse().ok()?,
+                of_fixes: kind == "fixes",
+                seconds: seconds.parse().ok()?,
             }),
             ["owner"] => Self::Owner,
             ["fenced"] => Self::Fenced,
@@ -335,6 +356,8 @@ mod tests {
         let replayed = Erasure::from(record);
         assert_eq!((replayed.named(), replayed.record()), (None, erasure.record()));
         assert!(replayed.is_of(b"truck-7") && !replayed.is_of(b"truck-70"));
+        let period = JournalEntry::Retained(Period { slice: 7, of_fixes: false, seconds: 600 });
+        assert_eq!(JournalEntry::parse(&period.file_name(1)), Some((1, period)));
         assert_eq!(["", "notes", "ab.erased.x.1"].map(JournalEntry::parse), [None; 3]);
     }
 

@@ -92,7 +92,8 @@ enum Action {
     /// With an object store, it watches for 30 s that the original has stopped. It then deletes those
     /// of the original's objects that it does not need.
     TakeOver {
-        /// Go ahead although the original has left no lease in the store, as releases up to 0.5.0 do not
+        /// Go ahead although the original has left no lease in the store, as releases up to 0.5.0 do not.
+        /// It also ends the wait for a dead store after a restore or trust-disk
         #[arg(long)]
         without_lease: bool,
         /// Accept that history which only the other cluster has uploaded is deleted, and its later backups spoiled

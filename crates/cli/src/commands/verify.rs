@@ -324,7 +324,9 @@ impl Cluster {
             let mut query = AlertQuery { types, ..AlertQuery::after_slice(slice) };
             self.runtime.block_on(self.client.alerts(&mut query, Duration::ZERO))
         };
-        let Some(latest) = page_after(last)?.groups_restarted else { return Ok(Vec::new()) };
+        // The slices after the last may be in a lost file.
+        let end = page_after(last).or_else(|_| page_after(last - 1))?;
+        let Some(latest) = end.groups_restarted else { return Ok(Vec::new()) };
         let (mut restarts, mut after) = (BTreeSet::from([latest]), first - 1);
         while after < last.min(latest) {
             let page = page_after(after)?;

@@ -231,12 +231,13 @@ impl Call for Command {
             return Ok(Some(next.version));
         }
         next.version += 1;
+        let periods = Periods::of(&self.order, self.version)?;
         let effect = if let Order::TrustClock = self.order {
             node.trust_clocks(&control.replica.state().voters).await?;
             control.tally(&node.control, Duration::ZERO, true).await?;
             // This changes only the version, so that a late copy of the call is refused.
             Effect::Topology(next)
-        } else if let Some(periods) = Periods::of(&self.order, self.version)? {
+        } else if let Some(periods) = periods {
             Effect::Retain(periods)
         } else if let Order::Set { values, from_slice } = &self.order {
             // Until then it has only its own clock, even if it has told other nodes the time.
@@ -252,7 +253,13 @@ impl Call for Command {
             Err(Fault::Service(ServiceError::Unavailable(_))) => {
                 Ok(Some(node.view()?.topology.version))
             }
-            outcome => outcome.map(|()| None),
+            Err(fault) => Err(fault),
+            Ok(()) => {
+                if let Some(periods) = periods {
+                    periods.write_down(&node.control, &control).await;
+                }
+                Ok(None)
+            }
         }
     }
 }

@@ -70,6 +70,7 @@ crate::rpc::calls! {
     133 => inputs::AddInputs,
     134 => inputs::ReadInputs,
     135 => inputs::NewestDigest,
+    138 => retention::RetainAgain,
     139 => revocations::RevokeAgain,
 }
 
@@ -153,7 +154,7 @@ pub enum Command {
     Barrier,
     Append(AppendEntries),
     Tally(Tally),
-    /// Only earlier releases have logged it.
+    /// A restore repeats an order so. Earlier releases have logged the order itself.
     Retain(Periods),
     Order(OrderNumber, Effect),
     /// No later stamp is before this time.

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::{Millis, Slice};
+use convoy_history::{JournalEntry, Period};
 use convoy_service::{Order, ServiceError};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -17,8 +19,10 @@ use super::ControlNode;
 use super::alerts::SLICES_A_FILE;
 use super::{Command, ControlCopy, State};
 use crate::clock::real_span;
-pub use crate::history::logs::CountAge;
+use crate::history::journal;
+pub use crate::history::logs::{CountAge, RetainAgain};
 use crate::rpc::{Call, Result, unavailable};
+use crate::topology::CONTROL;
 
 /// A shorter retention would cut into what a restart or a late reader needs.
 pub const PERIOD_S_MIN: u64 = 600;
@@ -112,6 +116,23 @@ impl Periods {
         }
         let [fixes_s, alerts_s] = [fixes, alerts].map(|is_meant| is_meant.then_some(seconds));
         Ok(Some(Self { version, fixes_s, alerts_s }))
+    }
+
+    /// Puts an order that has been carried out in the [journal], for a restore of an earlier backup.
+    pub async fn write_down(self, node: &ControlNode, control: &ControlCopy) {
+        let (slice, node) = (*control.machine.settled.borrow(), &*node.histories);
+        let write = async |(of_fixes, seconds): (bool, Option<u64>)| {
+            let Some(seconds) = seconds else { return };
+            let entry = JournalEntry::Retained(Period { slice, of_fixes, seconds });
+            let (on_disks, ()) = tokio::join!(
+                journal::spread(node, CONTROL, entry),
+                journal::try_to_store(node, CONTROL, entry)
+            );
+            if let Err(fault) = on_disks {
+                tracing::warn!(%fault, "a restore may undo a period of retention");
+            }
+        };
+        join_all([(true, self.fixes_s), (false, self.alerts_s)].map(write)).await;
     }
 }
 
@@ -221,6 +242,33 @@ impl Call for CountAge {
             control.tally(node, real_span(short_ms, charter.clock_speed), false).await?;
         }
         Ok(true)
+    }
+}
+
+/// A shorter period is not repeated, since it may be the very mistake that the restore is to undo.
+impl Call for RetainAgain {
+    type Reply = ();
+
+    async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<()> {
+        let length = |seconds: &u64| if *seconds == 0 { u64::MAX } else { *seconds };
+        let longer = |of_fixes, own_s| {
+            let all = self.0.iter().filter(|it| it.of_fixes == of_fixes).map(|it| it.seconds);
+            all.max_by_key(length).filter(|it| length(it) > length(&own_s))
+        };
+        let periods = {
+            let control = node.leading()?;
+            let state = control.machine.state.lock();
+            Periods {
+                version: state.topology.version,
+                fixes_s: longer(true, state.fixes_retention_s()),
+                alerts_s: longer(false, state.topology.retention_s),
+            }
+        };
+        if periods.fixes_s.or(periods.alerts_s).is_none() {
+            return Ok(());
+        }
+        tracing::warn!(periods.fixes_s, periods.alerts_s, "retaining longer, as the journals say");
+        node.governing()?.propose(&Command::Retain(periods), &[]).await
     }
 }
 

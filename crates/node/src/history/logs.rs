@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use convoy_core::{Millis, Settings, Slice};
-use convoy_history::{Kind, Span};
+use convoy_history::{Kind, Period, Span};
 use convoy_replica::Machine;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,10 @@ pub struct CountAge {
     pub of_fixes: bool,
     pub until_ms: Millis,
 }
+
+/// Has the coordinator of a restore take those of some periods that are longer than its own.
+#[derive(Serialize, Deserialize)]
+pub struct RetainAgain(pub Vec<Period>);
 
 /// Has the coordinator revoke those of some tokens that the control log still has.
 #[derive(Serialize, Deserialize)]

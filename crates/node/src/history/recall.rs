@@ -95,6 +95,8 @@ pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica
 pub(super) struct Heard {
     pub(super) disks: BTreeMap<Address, Journal>,
     pub(super) has_store: bool,
+    /// What the timelines that have a say in this one have written, there or in the store.
+    pub(super) binding: Journal,
 }
 
 impl Heir<'_> {
@@ -104,10 +106,12 @@ impl Heir<'_> {
         let (stored, own) = (Stored::of(node, self.history.group)?, node.view()?.cluster);
         let in_store = async { timeout(HEAD_START, stored.as_ref()?.list()).await.ok()?.ok() };
         let (on_disks, in_store) = tokio::join!(ask_each(node, nodes, &call), in_store);
-        let heard = Heard { disks: on_disks.into_iter().collect(), has_store: in_store.is_some() };
-        let journal = Journal::from_iter(heard.disks.values().chain(&in_store).flatten().copied());
-        let authors = authors(lineage, &journal, own);
-        self.replay(&journal, |it| *it == own || authors.contains(it)).await?;
+        let disks = BTreeMap::from_iter(on_disks);
+        let mut binding = Journal::from_iter(disks.values().chain(&in_store).flatten().copied());
+        let authors = authors(lineage, &binding, own);
+        binding.retain(|(it, _)| *it == own || authors.contains(it));
+        self.replay(&binding, |_| true).await?;
+        let heard = Heard { disks, has_store: in_store.is_some(), binding };
         if lineage.is_drill() {
             self.keep_drills_revocations(&heard, |it| *it != own && !authors.contains(it)).await?;
         }

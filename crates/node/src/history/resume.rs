@@ -18,6 +18,7 @@ use tokio::time::timeout;
 use super::HistoryNode;
 use super::journal::{ReadJournal, Stored, founded_as};
 use super::lineage::{Heir, RESTORED_NOTE, SLICE_NOTE, authors, has_taken_over};
+use super::logs::RetainAgain;
 use super::read::{HEAD_START, holders};
 use crate::codec::{decode, encode};
 use crate::rpc::{Call, Result, Tagged, unavailable};
@@ -129,6 +130,13 @@ impl Heir<'_> {
                 // Alerts need this log, so only the tokens wait for the store.
                 let holders = holders(node, group)?;
                 let heard = self.recall(&lineage, &holders).await?;
+                let periods = Vec::from_iter(heard.binding.iter().filter_map(|it| match it.1 {
+                    JournalEntry::Retained(it) if Some(it.slice) >= fork.slice => Some(it),
+                    _ => None,
+                }));
+                if !periods.is_empty() {
+                    node.ask(CONTROL, &RetainAgain(periods)).await?;
+                }
                 lineage.unheard.retain(|&it, _| {
                     let vouching = heard.disks.values().filter(|disk| has_all_since(disk, it, 0));
                     stored.is_some() && !heard.has_store && 2 * vouching.count() <= holders.len()

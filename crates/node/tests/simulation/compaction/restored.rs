@@ -529,6 +529,30 @@ fn an_erasure_after_a_takeover_with_a_dead_store_binds_later_restores_and_no_run
     });
 }
 
+#[test]
+fn a_restore_takes_a_longer_period_that_was_ordered_since_its_backup_and_no_shorter_one() {
+    run_all(0..2, async |seed| {
+        let mut story = Story::new(seed).await;
+        for seconds in [9_000_000, 90_000] {
+            order(&story.original, Order::Retain { seconds }).await.unwrap();
+            sleep(crate::seconds(10.0)).await;
+        }
+        story.images = back_up(&story.original, "with-periods").await;
+        order(&story.original, Order::RetainFixes { seconds: 900_000 }).await.unwrap();
+        order(&story.original, Order::RetainAlerts { seconds: 9_000 }).await.unwrap();
+        let restored = if seed == 0 {
+            story.restore_in_place().await;
+            story.original
+        } else {
+            story.restore_elsewhere(seed + 100, true).await
+        };
+        tokens(&*restored.node(0).unwrap()).await;
+        sleep(seconds(10.0)).await;
+        let status = restored.node(0).unwrap().status().await.unwrap();
+        assert_eq!([status.fixes_retention_s, status.retention_s], [900_000, 90_000]);
+    });
+}
+
 /// The original's retention may have been lengthened after the backup.
 #[test]
 fn no_plain_takeover_deletes_what_only_the_restores_retention_has_let_go() {
