@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a developer (a model), from a lead that [N351](N351-sleepers-search.md) left.
+**Found by** a developer (a model), from a lead, and by an independent tester (a model) with a tracker that sends one fix an hour while parked.
 
 **How it showed.** A truck slept in its yard for hours, sent one fix from there, got a plan that secured the yard, and woke outside. No `exit` came if that fix was sent while it was watched or had another plan,
 or in the hour before its guard began.
@@ -12,5 +12,6 @@ or in the hour before its guard began.
 **Fix.** The search starts and goes on until the guard has two fixes of its own. A lone one joins those that are found, so one from outside the yard still means that the truck has left (`guard/asleep.rs`).
 
 **Test.** `a_lone_fix_does_not_end_the_search_for_a_sleeper`, in `triage/tests/guard`, now has the fix at eight times, under three kinds of earlier guard. It was seen to fail.
+On a real node, the tester's script gave no `exit` before the fix and gives one now, also if the truck is watched or its fix comes just after the plan.
 
 **Cost.** Such trucks are searched for, like those that sent nothing.
