@@ -12,6 +12,7 @@ use convoy_core::{
 
 use crate::case::{Alert, Case};
 use crate::first_day::{self, Meeting};
+use crate::guard::alarms::Counted;
 use crate::guard::{Inquiry, Patrol};
 use crate::look::{self, Look};
 use crate::places::day_of;
@@ -69,6 +70,7 @@ pub struct Round {
     /// How many of the watched vehicles still report.
     pub heard: usize,
     pub patrol: Patrol,
+    pub counted: Counted,
 }
 
 /// What an answer is awaited for.
@@ -114,6 +116,7 @@ impl Round {
             watched,
             heard,
             patrol,
+            counted: Counted::new(),
         }
     }
 
@@ -290,7 +293,8 @@ impl Machine {
 
     /// The alerts for some alarms that have arrived since the last close. The next slice raises
     /// each of them under the same ID, whatever else arrives or changes. `tracks` place those that
-    /// have no position. `guarded` is from [`Self::will_guard`].
+    /// have no position. `guarded` is from [`Self::will_guard`]. `counted` has what earlier calls for
+    /// that slice have counted, and gains the rest.
     pub fn foresee(
         &self,
         settings: Settings,
@@ -298,10 +302,12 @@ impl Machine {
         guarded: Plans,
         alarms: &Arrivals,
         tracks: &Tracks,
+        counted: &mut Counted,
     ) -> Vec<Assessment> {
         let mut round = Round::new(self.slice() + 1, settings, rules, Intake::Open);
-        round.patrol.vehicles = guarded;
+        (round.patrol.vehicles, round.counted) = (guarded, std::mem::take(counted));
         self.state.raise_alarms(&mut round, alarms, tracks);
+        *counted = std::mem::take(&mut round.counted);
         let cases = std::mem::take(&mut round.cases).into_values();
         let entries = cases
             .filter_map(|it| it.conclude(&round, &BTreeMap::new(), &mut |_, _, _| Vec::new()).1);
@@ -375,8 +381,8 @@ impl Turn {
 
     /// Before the first answer, takes an alert that has been [foreseen](Machine::foresee) and told.
     /// Its slice raises it even if its row is gone by now, as by an erasure.
-    pub fn uphold(&mut self, told: &Assessment) {
-        self.state.uphold_alarm(&mut self.round, told);
+    pub fn uphold(&mut self, told: &Assessment, counted: &Counted) {
+        self.state.uphold_alarm(&mut self.round, told, counted);
     }
 
     /// Whether the slice's alerts had better go without the answer than wait long for it.

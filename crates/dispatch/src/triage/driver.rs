@@ -252,7 +252,7 @@ impl Driver {
         let (settings, intake) = (charter.at(slice).settings, self.witness.intake(slice));
         let begin = move || machine.take(Input { events: &events.events, settings, rules, intake });
         let mut turn = Box::new(self.dispatch.ranking.run(begin).await);
-        self.teller.told().for_each(|it| turn.uphold(it));
+        self.teller.uphold(&mut turn);
         let mut evidence = self.evidence(turn.ask()).await?;
         self.stopped_ms =
             if self.is_stopped(slice) { self.stopped_ms + settings.slice_ms } else { 0 };

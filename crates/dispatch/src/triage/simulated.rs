@@ -348,3 +348,38 @@ fn a_late_alarm_without_a_position_is_told_and_published_where_it_was() {
         assert_eq!([told.raised_at, published.raised_at], [Some(track[3].point); 2]);
     });
 }
+
+/// N365. With the second seed, another driver of triage tells of the second press.
+#[test]
+fn a_press_is_told_and_published_though_the_one_before_it_has_been_erased() {
+    runner::run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let (node, settings) = (cluster.node(0).unwrap(), cluster.charter().settings);
+        node.change_records(Tags::from_csv(TAGS).records()).await.unwrap();
+        let start = || Vec::from_iter((0..3).map(|index| start_dispatch(&cluster, index)));
+        let mut duties = start();
+        pass(&cluster, 90).await;
+        let slice = settings.closed_at(cluster.now_ms()) + 2;
+        pass(&cluster, (settings.close_of(slice - 1) - cluster.now_ms()) / 1_000 + 2).await;
+        let press = async || {
+            let mut batch = FixBatch::default();
+            batch.push_any(b"lone", &Fix::unplaced(Some(cluster.now_ms()), Alarms::SOS)).unwrap();
+            node.keep_alarms(batch).await;
+            pass(&cluster, 2).await;
+            super::urgent::read(&*node).await.unwrap()[0].alarms()
+        };
+        assert_eq!(press().await, 1);
+        node.order(convoy_service::Order::Erase { vehicle: "lone".into() }).await.unwrap();
+        if seed == 1 {
+            duties.clear();
+            duties.extend(start());
+        }
+        pass(&cluster, 2).await;
+        assert_eq!(press().await, 2);
+
+        pass(&cluster, 20).await;
+        let found = Dispatch::new(node.clone()).page(slice - 1, slice).await.unwrap().slices;
+        let found = found.into_values().flat_map(|it| it.entries);
+        assert_eq!(Vec::from_iter(found.map(|it| it.assessment.alarms())), [2]);
+    });
+}

@@ -11,14 +11,14 @@ use convoy_core::arrivals::Arrivals;
 use convoy_core::evidence::Tracks;
 use convoy_core::{Alarms, Millis, Settings, Slice, Vehicle};
 use convoy_service::{Result, Service};
-use convoy_triage::{Assessment, LOOK_BACK_MS, Machine, Plans, Rules};
+use convoy_triage::{Assessment, LOOK_BACK_MS, Machine, Plans, Rules, Turn};
 use futures::future::join_all;
 use futures::{FutureExt, TryFutureExt};
 use tokio::time::{sleep, timeout};
 
 use crate::{Dispatch, store};
 
-/// It holds the foreseen alerts until triage's next commit.
+/// It holds the foreseen alerts, and then the alarms that they count, until triage's next commit.
 pub const KEY: &str = "triage-urgent";
 /// More in one slice wait for its close.
 const ALERTS_MAX: usize = 200;
@@ -39,17 +39,24 @@ pub struct Teller {
     /// Each vehicle's alarms, and the last slice in which they can count.
     rung: BTreeMap<Vehicle, (Alarms, Slice)>,
     told: BTreeMap<Vehicle, Assessment>,
+    counted: BTreeMap<Vehicle, Vec<(Alarms, Millis)>>,
 }
 
 impl Teller {
     /// One that knows what an earlier coordinator has told.
     pub async fn load(service: &dyn Service) -> Result<Self> {
-        let told = read(service).await?.into_iter().map(|it| (it.incident.vehicle.clone(), it));
-        Ok(Self { told: told.collect(), ..Self::default() })
+        let (told, counted): (Vec<Assessment>, _) = store::get_or_default(service, KEY).await?.1;
+        let told = told.into_iter().map(|it| (it.incident.vehicle.clone(), it));
+        Ok(Self { told: told.collect(), counted, ..Self::default() })
     }
 
-    pub fn told(&self) -> impl Iterator<Item = &Assessment> {
-        self.told.values()
+    pub fn uphold(&self, turn: &mut Turn) {
+        self.told.values().for_each(|it| turn.uphold(it, &self.counted));
+    }
+
+    fn keep_only(&mut self, slice: Slice) {
+        self.told.retain(|_, it| it.slice == slice);
+        self.counted.retain(|vehicle, _| self.told.contains_key(vehicle));
     }
 
     /// Run while the machine waits for its next slice.
@@ -58,7 +65,7 @@ impl Teller {
         let Ok(charter) = service.charter() else { return std::future::pending().await };
         let settings = charter.at(slice).settings;
         self.rung.retain(|_, it| it.1 >= slice);
-        self.told.retain(|_, it| it.slice == slice);
+        self.keep_only(slice);
         let mut due = Vec::from_iter(self.rung.iter().map(|(id, it)| (id.clone(), it.0)));
         loop {
             let guarded = guarded(dispatch, machine, &settings, &due).await.unwrap_or_default();
@@ -92,13 +99,14 @@ impl Teller {
         let (service, slice) = (&*dispatch.service, machine.slice() + 1);
         if self.told.is_empty() {
             // Boards may have shown what an earlier coordinator foresaw.
-            let earlier = read(service).await?.into_iter().filter(|it| it.slice == slice);
-            self.told.extend(earlier.map(|it| (it.incident.vehicle.clone(), it)));
+            Self { told: self.told, counted: self.counted, .. } = Self::load(service).await?;
+            self.keep_only(slice);
         }
         let (alarms, rules) =
             tokio::try_join!(service.alarms(slice, vehicles), dispatch.rules.current(service))?;
         let tracks = tracks(service, &settings, slice, &alarms).await;
-        let mut found = machine.foresee(settings, rules, guarded, &alarms, &tracks);
+        let mut found =
+            machine.foresee(settings, rules, guarded, &alarms, &tracks, &mut self.counted);
         found.retain(|it| {
             self.told.get(&it.incident.vehicle).is_none_or(|told| told.alarms() < it.alarms())
         });
@@ -108,7 +116,7 @@ impl Teller {
             return Ok(());
         }
         // A receiver may act on its message at once, through any node.
-        let stored = service.change_records(vec![store::put(KEY, &all)]).await;
+        let stored = service.change_records(vec![store::put(KEY, &(&all, &self.counted))]).await;
         dispatch.triage.urgent.send_replace(all);
         stored
     }

@@ -6,7 +6,7 @@
 //! raises the vehicle's open alert anew, or else starts one.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use convoy_core::arrivals::Arrivals;
 use convoy_core::evidence::Tracks;
@@ -14,7 +14,7 @@ use convoy_core::{Alarms, Fix, Millis, Point, Settings, Vehicle, vehicle_hash};
 use serde::{Deserialize, Serialize};
 
 use super::alarm_place::Telling;
-use super::plan::Plans;
+use super::plan::{Plan, Plans};
 use super::rule::Rule;
 use crate::case::Case;
 use crate::machine::Round;
@@ -44,6 +44,9 @@ const HALTS_MAX: usize = 16;
 /// By how many quarters of an hour a zone may be ahead of UTC.
 const ZONE_QUARTERS: std::ops::RangeInclusive<i64> = -48..=56;
 const SUBJECT: Subject = Subject::Guard(Rule::Alarm);
+
+/// The alarms of one slice that each vehicle's alert has counted, by [`Sent::key`].
+pub type Counted = BTreeMap<Vehicle, Vec<(Alarms, Millis)>>;
 
 /// A guard's part.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -102,6 +105,24 @@ impl Sent {
     /// The time under which a log has it. An unset clock does not tell how far apart two reports are.
     fn logged_ms(&self) -> Millis {
         if self.fix.has_unset_clock(self.received_ms) { self.received_ms } else { self.fix.time_ms }
+    }
+
+    /// Tells it from the other news of its slice, in which a state is one alarm.
+    fn key(&self) -> (Alarms, Millis) {
+        (self.alarm, if self.is_press() { self.logged_ms() } else { 0 })
+    }
+}
+
+/// Adds the news to those that were told. Those stay even if their rows or their plans are gone, for a
+/// count that fell would hide the next alarm.
+fn count(counted: &mut Vec<(Alarms, Millis)>, news: &[Sent]) {
+    let mut unmatched = BTreeMap::<_, u32>::new();
+    counted.iter().for_each(|it| *unmatched.entry(*it).or_default() += 1);
+    for key in news.iter().map(Sent::key) {
+        match unmatched.get_mut(&key) {
+            Some(left @ 1..) => *left -= 1,
+            _ => counted.push(key),
+        }
     }
 }
 
@@ -199,13 +220,20 @@ impl AlarmLog {
     }
 }
 
+/// The alarms of those plans that have not ended by some time.
+pub(super) fn planned_after(plans: &[Arc<Plan>], time_ms: Millis) -> Alarms {
+    let running = plans.iter().filter(|it| time_ms < it.span_ms.end);
+    running.fold(Alarms::NONE, |all, it| all.union(it.alarms))
+}
+
 impl State {
-    /// The alarms that count for a vehicle, if it was guarded in the last slice or is in the next.
-    fn heeded(&self, vehicle: &Vehicle, guarded: &Plans) -> Option<Alarms> {
+    /// The alarms of some time that count for a vehicle, if it was guarded in the last slice or is in the next.
+    fn heeded(&self, vehicle: &Vehicle, guarded: &Plans, time_ms: Millis) -> Option<Alarms> {
         // It may have been told before its guard ended.
         let (guard, plans) = (self.guards.get(vehicle), guarded.get(vehicle));
-        let planned = plans.into_iter().flatten().map(|it| it.alarms);
-        let all = planned.chain(guard.map(|it| it.alarms.planned)).fold(*GRAVE, Alarms::union);
+        let planned = plans.map(|it| planned_after(it, time_ms));
+        let all = planned.into_iter().chain(guard.map(|it| it.alarms.planned));
+        let all = all.fold(*GRAVE, Alarms::union);
         (guard.is_some() || plans.is_some()).then_some(all)
     }
 
@@ -217,7 +245,8 @@ impl State {
         alarms: Alarms,
         now_ms: Millis,
     ) -> bool {
-        let Some(heeded) = self.heeded(vehicle, guarded) else { return false };
+        // They may be from before a plan's end.
+        let Some(heeded) = self.heeded(vehicle, guarded, Millis::MIN) else { return false };
         let (log, fix) = (self.alarm_logs.get(vehicle), Fix::unplaced(Some(now_ms), alarms));
         alarms.each().filter(|it| heeded.contains(*it)).any(|alarm| {
             let sent = Sent { alarm, fix, received_ms: now_ms, pause_ms: None };
@@ -242,12 +271,18 @@ impl State {
         let open = BTreeMap::from_iter(open.map(|it| (&it.0.vehicle, it)));
         let mut logs = Vec::new();
         for (vehicle, arrived) in &alarms.0 {
-            let Some(heeded) = self.heeded(vehicle, &round.patrol.vehicles) else { continue };
+            let heeded = |time_ms| self.heeded(vehicle, &round.patrol.vehicles, time_ms);
+            if heeded(Millis::MAX).is_none() {
+                continue;
+            }
             let guard = self.guards.get(vehicle);
             let mut log = self.alarm_logs.get(vehicle).cloned().unwrap_or_default();
-            let rows = arrived.alarms.iter();
-            let mut fresh =
-                Vec::from_iter(rows.flat_map(|it| log.sift(&round.settings, *it, heeded)));
+            let mut fresh = Vec::new();
+            for &row @ (fix, received_ms) in &arrived.alarms {
+                let time_ms = fix.on_track(received_ms, round.settings.ahead_ms_max).time_ms;
+                let heeded = heeded(time_ms.min(received_ms)).unwrap_or_default();
+                fresh.extend(log.sift(&round.settings, row, heeded));
+            }
             while log.undated.len() > PRESSES_MAX {
                 log.undated.pop_first();
             }
@@ -284,14 +319,16 @@ impl State {
                 let is_foreseen =
                     self.former_slice == Some(round.slice - 1) && !log.named.contains(names);
                 let alert = alert.filter(|_| !is_foreseen);
-                log.named = log.named.union(names);
+                let counted = round.counted.entry(vehicle.clone()).or_default();
+                count(counted, &news);
+                log.named = counted.iter().fold(log.named, |all, it| all.union(it.0));
                 let mut telling = Telling {
                     id: alert.map_or(new, |it| it.0.clone()),
                     fix: Fix { time_ms, ..sent.fix },
                     has_own_time: time_ms == sent.fix.time_ms,
                     has_press: news.iter().any(Sent::is_press),
                     names,
-                    total: (alert.map_or(0, |it| it.1.alarms()) + news.len() as u32, log.named),
+                    total: (alert.map_or(0, |it| it.1.alarms()) + counted.len() as u32, log.named),
                     near: None,
                 };
                 let track = tracks.get(vehicle).map_or(&[][..], |it| it);
@@ -315,11 +352,13 @@ impl State {
     }
 
     /// The slice's own finding replaces this one.
-    pub fn uphold_alarm(&mut self, round: &mut Round, told: &Assessment) {
+    pub fn uphold_alarm(&mut self, round: &mut Round, told: &Assessment, counted: &Counted) {
         let (id, Some(silence)) = (&told.incident, told.silence) else { return };
-        if told.slice != round.slice || self.alerts.contains_key(id) {
+        let is_known = self.alerts.get(id).is_some_and(|it| it.alarms() >= told.alarms());
+        if told.slice != round.slice || is_known {
             return;
         }
+        round.counted.extend(counted.get(&id.vehicle).map(|it| (id.vehicle.clone(), it.clone())));
         let mut case = Case::of_silence(round.slice, id, Fix::new(silence.last_fix_ms, told.place));
         case.alarms = told.alarms();
         case.alert.breach = told.reasons.iter().find_map(|(reason, _)| match reason {

@@ -30,7 +30,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use convoy_core::evidence::{Ask, Evidence};
-use convoy_core::{Alarms, Fix, Millis, Settings, Slice, Vehicle};
+use convoy_core::{Fix, Millis, Settings, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 pub use self::inquiry::Inquiry;
@@ -206,7 +206,8 @@ impl State {
             let before = known(&vehicle);
             let mut guard = before.cloned().unwrap_or_else(new);
             let seen = tracks(&vehicle).map_or(&[][..], |it| it);
-            guard.alarms.planned = plans.iter().fold(Alarms::NONE, |all, it| all.union(it.alarms));
+            guard.alarms.planned =
+                alarms::planned_after(&plans, round.settings.close_of(round.slice));
             let plans = all_plans(&vehicle).map_or(&[][..], |it| it);
             self.check(round, (seen, evidence), (&vehicle, plans), &mut guard);
             if before != Some(&guard) {

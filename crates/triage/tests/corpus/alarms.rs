@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use convoy_core::arrivals::Arrivals;
+use convoy_core::evidence::Evidence;
 use convoy_core::{Alarms, Fix, Point, Settings};
-use convoy_triage::{Entry, Input, Local, Machine, Rule, Step};
+use convoy_triage::{Assessment, Entry, Input, Local, Machine, Plan, Rule, Step};
 
 use crate::{START_MS, Watched};
 
@@ -165,33 +166,75 @@ fn a_replay_skips_no_slice_that_has_only_an_alarm() {
     assert_eq!(course(&Vec::from_iter(found.into_values().flatten())), "A.");
 }
 
-#[test]
-fn an_alert_that_was_told_is_raised_and_ends_though_its_row_is_gone_by_the_close() {
-    let (settings, mut local, mut rows) = (Settings::default(), truck(0, []), Arrivals::default());
-    run(&mut local, 100, true);
+/// Tells of each set of rows in turn as if it were all that the next slice has, and then takes that
+/// slice. Gives the last that was told, and the slice's own.
+fn tell_and_close(local: &mut Local, sets: &[&[Fix]]) -> (Assessment, Vec<Assessment>) {
+    let (settings, mut counted, mut told) = (Settings::default(), Default::default(), Vec::new());
     let rules = Arc::new(Watched(["t".into()].into(), Default::default(), Default::default()));
-    rows.add(&settings, (b"t", placed(100, "sos"), fix_at(100).time_ms), false);
-    let told = local.machine().foresee(
-        settings,
-        rules.clone(),
-        Default::default(),
-        &rows,
-        &Default::default(),
-    );
+    let arrivals = |set: &[Fix]| {
+        let mut rows = Arrivals::default();
+        set.iter().for_each(|it| rows.add(&settings, (b"t", *it, it.time_ms), false));
+        rows
+    };
+    for set in sets {
+        let (machine, rows, tracks) = (local.machine(), arrivals(set), Default::default());
+        let guarded = machine.will_guard(&settings, &*rules, rows.0.keys());
+        told.extend(machine.foresee(
+            settings,
+            rules.clone(),
+            guarded,
+            &rows,
+            &tracks,
+            &mut counted,
+        ));
+    }
     let machine = Machine::load([local.machine().save(true)], Default::default());
     let mut turn =
         Box::new(machine.take(Input { events: &[], settings, rules, intake: Default::default() }));
-    turn.uphold(&told[0]);
-    let entries;
-    (*local.machine(), entries) = loop {
-        let nothing = turn.ask().nothing();
-        match turn.answer(nothing, &mut |_, _, _| Vec::new()) {
+    let (told, mut last) = (told.pop().unwrap(), sets.last().map(|it| arrivals(it)));
+    turn.uphold(&told, &counted);
+    loop {
+        let evidence = Evidence { alarms: last.take().unwrap_or_default(), ..turn.ask().nothing() };
+        match turn.answer(evidence, &mut |_, _, _| Vec::new()) {
             Step::Asks(next) => turn = next,
-            Step::Done(machine, entries) => break (*machine, entries),
+            Step::Done(machine, entries) => {
+                *local.machine() = *machine;
+                return (told, entries.into_iter().map(|it| it.assessment).collect());
+            }
         }
-    };
-    assert_eq!(Vec::from_iter(entries.into_iter().map(|it| it.assessment)), told);
-    assert_eq!([600, 800].map(|s| course(&run(&mut local, s, true))), ["", "."]);
+    }
+}
+
+/// With an alert that is open, it is N366.
+#[test]
+fn an_alert_that_was_told_is_raised_and_ends_though_its_row_is_gone_by_the_close() {
+    for earlier in [None, Some((50, placed(50, "sos")))] {
+        let mut local = truck(0, earlier);
+        run(&mut local, 100, true);
+        let (told, closed) = tell_and_close(&mut local, &[&[placed(100, "sos")], &[]]);
+        assert_eq!(closed, [told]);
+        assert_eq!([690, 800].map(|s| course(&run(&mut local, s, true))), ["", "."]);
+    }
+}
+
+/// N365
+#[test]
+fn an_alarm_that_was_told_counts_once_whether_its_row_stays_or_not() {
+    let [early, first, next] = [98, 100, 102].map(|s| placed(s, "sos"));
+    let [early_tow, tow] = [99, 101].map(|s| placed(s, "tow"));
+    for (sets, count) in [
+        (&[&[first][..], &[next]][..], 2),
+        (&[&[tow], &[next]], 2),
+        (&[&[first], &[next], &[early, next]], 3),
+        (&[&[first, tow], &[first]], 2),
+        (&[&[first], &[], &[first], &[first, next]], 2),
+        (&[&[tow], &[early_tow, tow]], 1),
+    ] {
+        let mut local = truck(0, []);
+        run(&mut local, 100, true);
+        let (told, closed) = tell_and_close(&mut local, sets);
+        assert_eq!((told.alarms(), closed), (count, vec![told]), "{sets:?}");
+    }
 }
 
 /// A truck whose SOS of 100 s release 0.6.0 has told, by that release's state at 200 s.
@@ -445,4 +488,22 @@ fn a_time_that_is_ahead_neither_hides_a_stuck_clock_nor_doubles_a_running_one() 
     assert_eq!(of_rows("sos", [(100, 3_700), (200, 3_800), (1_000, 3_700)]), "A+.");
     let sos = placed(200, "sos");
     assert_eq!(heard([(100, sos), (1_000, sos)]), "A.");
+}
+
+/// N367
+#[test]
+fn a_plans_own_alarm_counts_if_it_is_from_before_the_plans_end() {
+    let (settings, alarms) = (Settings::default(), Alarms::parse(b"door"));
+    for end_s in [200, 203, 207] {
+        let plan = Plan { span_ms: 0..fix_at(end_s).time_ms, alarms, ..Plan::default() };
+        let plans = Arc::new([("t".into(), vec![Arc::new(plan)])].into());
+        let rules = Arc::new(Watched(["t".into()].into(), Default::default(), plans));
+        let is_raised = |name, s: i64, late_s: i64| {
+            let mut local = truck(400, [(end_s + s + late_s, placed(end_s + s, name))]);
+            let mut entries = (0..40).flat_map(|_| local.take(settings, rules.clone(), &[]));
+            entries.any(|it| it.assessment.alarms() > 0)
+        };
+        assert!([0, 20, 45].into_iter().all(|late_s| is_raised("door", -1, late_s)));
+        assert!((10..90).all(|s| !is_raised("door", s, 0)) && is_raised("sos", 40, 0));
+    }
 }
