@@ -8,11 +8,11 @@ State: fixed
 
 **Cause.** Kafka finds the first record that is as new as an instant, and that was the one from the fast clock. The instant was always 45 s ago.
 
-**Fix** (`bridge/src/kafka/backlog.rs`). If that record lies behind the reader, and all that the reader has just polled are old, it skips to the partition's end.
+**Fix** (`bridge/src/kafka/backlog.rs`). If that record lies behind the reader, and the reader is amid old ones, it skips towards the partition's end. [N391](N391-fast-tracker-stops-the-skip.md) has the present rule.
 The bridge asks the cluster for its lateness.
 
 **Test.** `a_record_from_a_fast_clock_does_not_stop_the_skip_past_a_backlog`. No test has another lateness.
 
-**Cost.** One small request every 5 s. In such a skip, the last 45 s of records are read on the side too, and may be late.
+**Cost.** One small request every 5 s.
 
 That a dead bridge's partitions wait on tansu is [that broker's fault](../kafka.md#takeovers).

@@ -60,10 +60,14 @@ pub async fn overtake(
         let start = consumer.position(&topic, number).await?;
         // Kafka finds only the first record that is so new, which may be an old one from a fast clock.
         let read = polled.iter().filter(|it| (&*it.topic, it.partition) == (&topic, number));
-        let is_amid_old = read.map(|it| it.timestamp).max().is_some_and(|it| it < timely_ms);
-        let end = match found < 0 || (found < start && is_amid_old) {
-            true => consumer.fetch_watermarks(&topic, number).await.ok()?.1,
-            false => found,
+        let is_amid_old =
+            2 * read.clone().filter(|it| it.timestamp < timely_ms).count() > read.count();
+        let last = async || Some(consumer.fetch_watermarks(&topic, number).await.ok()?.1);
+        let end = match found {
+            ..0 => last().await?,
+            // Where the timely ones begin is unknown, so as many are left as delay nothing.
+            _ if found < start && is_amid_old => last().await? - GAP_RECORDS_MIN,
+            _ => found,
         };
         (end - start > GAP_RECORDS_MIN).then_some(())?;
         eprintln!("reading {} old records of {topic}/{number} beside the new ones", end - start);

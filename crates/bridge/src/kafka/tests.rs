@@ -270,17 +270,36 @@ async fn only_a_timeless_alarm_from_before_the_group_is_dated_by_its_producer() 
     assert_eq!(dates(&later, None), [None; 4]);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_record_from_a_fast_clock_does_not_stop_the_skip_past_a_backlog() {
+/// Where the reader goes on, behind 40,000 records of which some are from a fast clock, and the rest old.
+async fn skips_to(is_fast: fn(i64) -> bool, timely: usize) -> Option<i64> {
     let scene = Scene::new().await;
-    scene.write((0..40_000).map(|it| NOW_MS + if it == 7 { DAY_MS } else { -DAY_MS })).await;
+    let backlog = (0..40_000).map(|it| NOW_MS + if is_fast(it) { DAY_MS } else { -DAY_MS });
+    scene.write(backlog.chain(vec![NOW_MS; timely])).await;
     let (consumer, gaps, mut read) = (scene.member.consumer(), RefCell::new(Vec::new()), 0);
     consumer.subscribe(&scene.topics).await.unwrap();
     while read < 40_000 && gaps.borrow().is_empty() {
         let records = consumer.poll(SECOND).await.unwrap();
         read += records.len();
-        let note = |_: &_, gap: std::ops::Range<i64>| gaps.borrow_mut().push((gap.start, gap.end));
+        let note = |_: &_, gap: std::ops::Range<i64>| gaps.borrow_mut().push(gap);
         backlog::overtake(&consumer, (&records, NOW_MS), note, &mut Instant::now()).await;
     }
-    assert_eq!(gaps.take(), [(read as i64, 40_000)]);
+    let gap = gaps.take().pop()?;
+    assert_eq!(gap.start, read as i64);
+    Some(gap.end)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_from_a_fast_clock_does_not_stop_the_skip_past_a_backlog() {
+    assert_eq!(skips_to(|it| it == 7, 10_000).await, Some(40_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_fast_tracker_that_is_in_every_poll() {
+    assert_eq!(skips_to(|it| it % 500 == 0, 10_000).await, Some(40_000));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "N391")]
+async fn open_n391_such_a_skip_passes_no_timely_record_of_a_busy_partition() {
+    assert!(skips_to(|it| it == 7, 15_000).await.unwrap() <= 40_000, "N391");
 }
