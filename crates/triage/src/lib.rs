@@ -74,6 +74,11 @@ pub trait Rules: Send + Sync {
     /// A vehicle's owner and cargo. One that is not known is empty.
     fn words(&self, vehicle: &str) -> [&str; 2];
 
+    /// How many owners some vehicles have. Names that match the same tags are one.
+    fn count_owners(&self, _vehicles: &[Vehicle]) -> usize {
+        0
+    }
+
     /// The names of the zones that held a place, in order.
     fn zones_of(&self, place: Point, time_ms: Millis) -> Vec<String>;
 

@@ -151,8 +151,7 @@ pub struct Signs<'a> {
 pub fn reasons(signs: Signs, rules: &dyn Rules) -> Vec<(Reason, u32)> {
     let weights = rules.weights();
     let watched = Such::of(signs.members.iter().filter(|member| rules.is_watched(member)));
-    let owners = signs.members.iter().map(|member| rules.words(member)[0].to_lowercase());
-    let owners = BTreeSet::from_iter(owners.filter(|owner| !owner.is_empty())).len() as u32;
+    let owners = rules.count_owners(signs.members) as u32;
     let minutes = (signs.together_ms / 60_000) as u32;
     let for_time =
         weights.time_together * minutes.min(TOGETHER_MINUTES_FULL) / TOGETHER_MINUTES_FULL;

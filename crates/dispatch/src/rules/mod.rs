@@ -23,7 +23,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use convoy_api::{Change, Lane};
 use convoy_core::{Millis, Point, Vehicle};
-use convoy_service::{RecordChange, Result, Service, ServiceError};
+use convoy_service::{Phrase, RecordChange, Result, Service, ServiceError};
 use rstar::RTree;
 use rstar::primitives::{GeomWithData, Rectangle};
 
@@ -237,6 +237,11 @@ impl convoy_triage::Rules for Rules {
     fn words(&self, vehicle: &str) -> [&str; 2] {
         let tagged = self.tags.of(vehicle);
         [tagged.owner, tagged.cargo]
+    }
+
+    fn count_owners(&self, vehicles: &[Vehicle]) -> usize {
+        let owners = vehicles.iter().map(|it| self.tags.of(it).owner).filter(|it| !it.is_empty());
+        BTreeSet::from_iter(owners.map(Phrase::new)).len()
     }
 
     fn zones_of(&self, place: Point, time_ms: Millis) -> Vec<String> {

@@ -122,4 +122,12 @@ mod tests {
         rules.weights.watched = 0;
         assert_eq!(told(rules), expected[1..]);
     }
+
+    #[test]
+    fn an_owner_is_the_same_whether_its_accents_are_composed_or_not() {
+        let mut rules = rules(Vec::new());
+        rules.tags = Arc::new(Tags::from_csv("vehicle,owner\na0,M\u{fc}ller\na1,Mu\u{308}ller"));
+        let told = told(rules);
+        assert!(told.iter().all(|it| !it.contains("mixed")), "{told:?}");
+    }
 }
