@@ -160,7 +160,7 @@ impl Layout {
             && rows.enumerate().any(|(nth, (at, line))| (nth > 0 || at != own) && is_whole(line))
     }
 
-    /// The delimiter is the first that cuts a line near the top into as many fields as are named.
+    /// The delimiter is the first under which a line near the top gives a fix.
     fn without_header(
         text: &[u8],
         names: &str,
@@ -179,17 +179,14 @@ impl Layout {
             header_lines,
             next_line,
         };
-        // If no delimiter gives a fix, one that gives the width will do, or else one that saves an alarm.
-        let (mut by_width, mut by_alarm) = (None, None);
+        // Failing that, it gives the width and looks like a row, gives only the width, or saves an alarm.
+        let (mut by_look, mut by_width, mut by_alarm) = (None, None, None);
         let (mut rest, mut record) = (text, Record::new());
         for _ in 0..TITLE_LINES_MAX {
             for delimiter in DELIMITERS {
                 let mut after = rest;
-                if record::take(&mut after, delimiter, None, &mut record)
-                    && record.len() == layout.names.len()
-                {
-                    by_width.get_or_insert(delimiter);
-                }
+                let has_width = record::take(&mut after, delimiter, None, &mut record)
+                    && record.len() == layout.names.len();
                 layout.delimiter = delimiter;
                 let rows = layout.parse(
                     Rows::default(),
@@ -200,13 +197,20 @@ impl Layout {
                 if !rows.batch.fixes.is_empty() {
                     return Ok(layout);
                 }
+                if has_width {
+                    by_width.get_or_insert(delimiter);
+                    let line = split_line(rest).0;
+                    if layout.time_as_row(line, options).is_some() || layout.is_timeless_row(line) {
+                        by_look.get_or_insert(delimiter);
+                    }
+                }
                 if rows.refused.iter().any(|it| matches!(it.unplaced, Some(Ok(_)))) {
                     by_alarm.get_or_insert(delimiter);
                 }
             }
             rest = split_line(rest).1;
         }
-        if let Some(delimiter) = by_width.or(by_alarm) {
+        if let Some(delimiter) = by_look.or(by_width).or(by_alarm) {
             return Ok(Self { delimiter, ..layout });
         }
         Err(Error::unreadable(format!(

@@ -252,6 +252,22 @@ fn a_row_without_a_header_is_read_alone_as_it_is_beside_others() {
 }
 
 #[test]
+fn a_lone_row_without_gps_is_not_cut_at_as_many_commas_as_it_has_delimiters() {
+    let columns = Some("vehicle,time,lat,lon,alarm".into());
+    let options = ReadOptions { columns, ..ReadOptions::default() };
+    let read = |text: &str| {
+        let parsed = parse(BodyFormat::Csv, text.as_bytes(), &options).unwrap();
+        let first = parsed.to_send().find(|it| it.2 == 0);
+        first.map(|(id, fix, _)| (String::from_utf8_lossy(id).into_owned(), fix))
+    };
+    for row in ["t;1780315200,5;0,0;0,0;sos,jamming", "t;;0,0;0,0;sos,jamming,tow"] {
+        let in_company = read(&format!("{row}\nother;1780315200,5;50,1;8,1;\n"));
+        assert_eq!(in_company.as_ref().unwrap().0, "t");
+        assert_eq!(read(row), in_company, "{row}");
+    }
+}
+
+#[test]
 fn a_request_without_a_time_is_dated_now_whatever_the_format_of_times() {
     for format in ["s", "us", "%y%m%d%H%M%S"] {
         let options =
