@@ -12,6 +12,6 @@ State: open. None has been reproduced, unless it says so.
 - N131 has no test in the project, since its script needs release 0.5.0.
 - Seen once, on seven starved nodes with the coordinator cut one way: the cluster raised `dark` in a slice with no fixes, and the reference did not. Nine targeted runs passed. The logged intake may not be the one that was used.
 - Seen once each: a cut-off coordinator logged `coordinating` in its stale term; ingest stopped after all three nodes restarted with one link cut; a recreated Kafka topic lost its first 100 records, on a mock without topic IDs.
-- `token revoke NAME` succeeds while a folder's token of that name works. Acknowledged alerts that outlive the retention return to attention. A lost partition's unhandled alerts leave the board.
+- Acknowledged alerts that outlive the retention return to attention. A lost partition's unhandled alerts leave the board.
 - A replay omits an SOS with no earlier fix in view. With `retain 10min`, `verify` skipped routes in 7 of 14 runs.
 - After K45's fix, at a load of about 140, `twelve-nodes` did not recover in 90 s, and `routes` stalled ingest for 3.7 s at a power loss. On three cores, builds from before and after that fix passed `twelve-nodes` alike. The slack, which lengthens a failover on a late cluster, may explain the stall.
