@@ -21,6 +21,7 @@ mod losses;
 mod lost_log_tests;
 mod rules;
 mod store;
+mod store_reads;
 mod tags;
 #[cfg(test)]
 mod testing;
@@ -65,6 +66,7 @@ pub struct Dispatch {
     /// The node's `memory`.
     memory_bytes: AtomicU64,
     periods: incidents::period::Periods,
+    store_reads: store_reads::StoreReads,
     triage: triage::Shared,
     searches: Places,
     scans: Places,
@@ -144,6 +146,7 @@ impl Dispatch {
             tagging: Default::default(),
             memory_bytes: u64::MAX.into(),
             periods: Default::default(),
+            store_reads: Default::default(),
             triage: Default::default(),
             scans: Places::new(SCANS_MAX, "searches by place"),
             searches: Places::new(SEARCHES_MAX, "searches"),

@@ -276,6 +276,11 @@ pub trait Service: Send + Sync + 'static {
         None
     }
 
+    /// Whether a read of history from this time on may need that store.
+    fn may_be_in_store(&self, from_ms: Millis) -> bool {
+        self.history_local_ms().is_some_and(|it| from_ms <= self.now_ms().saturating_sub(it))
+    }
+
     /// The latest slice published, which is at least any that any node had shown before the call.
     /// It takes a round among the control log's copies.
     async fn published(&self) -> Result<Slice>;

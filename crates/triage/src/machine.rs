@@ -390,7 +390,13 @@ impl Turn {
         matches!(self.stage, Stage::Inquiry(Inquiry::Places(_) | Inquiry::Sleepers))
     }
 
+    /// Whether a later slice asks again if this question is given up.
+    pub fn can_be_put_off(&self) -> bool {
+        matches!(self.stage, Stage::Inquiry(_) | Stage::LastFixes) && !self.is_dispensable()
+    }
+
     pub fn answer(mut self: Box<Self>, evidence: Evidence, earlier: Earlier) -> Step {
+        let is_put_off = evidence.is_given_up && self.can_be_put_off();
         let Self { state, round, stage, ask } = &mut *self;
         (*stage, *ask) = match std::mem::replace(stage, Stage::Speeds) {
             Stage::Tracks(stands) => {
@@ -425,6 +431,11 @@ impl Turn {
                     state.judge(round, id, look, others.slow);
                 }
                 (Stage::Approaches, first_day::ask_for_approaches(round))
+            }
+            Stage::Inquiry(_) if is_put_off => state.inquire(round),
+            Stage::LastFixes if is_put_off => {
+                state.put_off_last_fixes(round);
+                (Stage::Speeds, state.ask_for_speeds(round))
             }
             Stage::Approaches => {
                 state.weigh_approaches(round, &evidence.tracks);

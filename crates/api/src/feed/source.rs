@@ -180,9 +180,8 @@ impl Source {
         let is_older = |minutes: &i64| {
             after < Some(published.saturating_sub(minutes * 60_000 / settings.slice_ms))
         };
-        let may_be_in_store = self.service.history_local_ms().is_some_and(|local_ms| {
-            after <= Some(settings.slice_of(self.service.now_ms().saturating_sub(local_ms)))
-        });
+        let from_ms = after.map_or(i64::MIN, |it| it.saturating_mul(settings.slice_ms));
+        let may_be_in_store = self.service.may_be_in_store(from_ms);
         let age = BACKLOG_AGES.partition_point(is_older) + usize::from(may_be_in_store);
         Ok(&self.backlog_fetches[age])
     }

@@ -24,13 +24,11 @@ use super::{RETRY_GAP, departures, legacy, lost_groups, urgent};
 use crate::board::{self, Board};
 use crate::ledger::{self, hour_of};
 use crate::rules::Rules;
-use crate::{Dispatch, losses, store};
+use crate::{Dispatch, losses, store, store_reads};
 
 const FEED_WAIT: Duration = Duration::from_secs(10);
 /// How long a new coordinator waits for the earlier meetings, which may lie in an object store.
 const MEETINGS_WAIT: Duration = Duration::from_millis(250);
-/// Long enough for a shard's failover. A dead object store holds alerts no longer.
-const DISPENSABLE_WAIT: Duration = Duration::from_secs(5);
 /// While it catches up, it commits this often, so that alerts go out meanwhile.
 const COMMIT_GAP: Duration = Duration::from_millis(500);
 /// New triage begins this far back, so that it has the slice in which it was first wanted.
@@ -284,13 +282,17 @@ impl Driver {
                 Step::Asks(next) => turn = next,
                 Step::Done(machine, entries) => return Ok((*machine, entries)),
             }
+            let (dispatch, from_ms) = (self.dispatch.clone(), turn.ask().times_ms.start);
             let read = self.evidence(turn.ask());
-            evidence = if turn.is_dispensable() {
-                let found = timeout(DISPENSABLE_WAIT, read).await.ok().and_then(Result::ok);
-                found.unwrap_or_else(|| Evidence { is_given_up: true, ..turn.ask().nothing() })
+            let found = if turn.is_dispensable() {
+                timeout(store_reads::WAIT, read).await.ok().and_then(Result::ok)
+            } else if turn.can_be_put_off() {
+                dispatch.store_reads.unless_failing(&*dispatch.service, from_ms, read).await?
             } else {
-                read.await?
+                Some(read.await?)
             };
+            evidence =
+                found.unwrap_or_else(|| Evidence { is_given_up: true, ..turn.ask().nothing() });
         }
     }
 

@@ -484,10 +484,9 @@ impl<'a> Runner<'a> {
             if is_due && wants(Some(EventType::GroupChanged)) {
                 // The message is dated when the alert was raised, which may be some slices back.
                 if let Entry::Vacant(unknown) = rosters.entry(assessment.raised) {
-                    unknown.insert(match exact_groups(self.dispatch, assessment.raised).await {
-                        Err(ServiceError::NotFound(_)) => roster.clone(),
-                        found => found?,
-                    });
+                    let read = exact_groups(self.dispatch, assessment.raised);
+                    let found = self.if_readable(assessment.raised, group.is_some(), read).await?;
+                    unknown.insert(found.unwrap_or_else(|| roster.clone()));
                 }
                 let then = rosters[&assessment.raised].groups.get(&id).or(group);
                 let message = then.and_then(|then| writer.of_concern(assessment, then, slice));
@@ -514,10 +513,18 @@ impl<'a> Runner<'a> {
         let mut released = Vec::from_iter(ids.iter().filter_map(release));
         released.sort_by_key(|(_, held)| (held.slice, held.index));
         for of_slice in released.chunk_by(|a, b| a.1.slice == b.1.slice) {
-            let (mut stored, before) = match self.held_events(of_slice).await {
-                Err(ServiceError::NotFound(_)) => (BTreeMap::new(), None),
-                found => found.map(|(stored, before)| (stored, Some(before)))?,
+            let has_copy = |id, held: &HeldEvent| {
+                let kept = self.state.memory().held.get(id).filter(|it| it.start.is_some());
+                kept.is_some_and(|it| it.event.cursor() == held.cursor())
             };
+            let can_be_remade = of_slice.iter().all(|(id, held)| match id.group() {
+                Some(group) => roster.groups.contains_key(&group),
+                None => has_copy(*id, held),
+            });
+            let read = self.held_events(of_slice);
+            let found = self.if_readable(of_slice[0].1.slice, can_be_remade, read).await?;
+            let (stored, before) = found.unzip();
+            let mut stored = stored.unwrap_or_default();
             let (mut known, mut events) = (Vec::new(), Vec::new());
             for (id, held) in of_slice {
                 let event = match stored.remove(*id) {
@@ -534,7 +541,27 @@ impl<'a> Runner<'a> {
         Ok(())
     }
 
-    /// A held event that has expired or is lost, made from what is known of its incident now.
+    /// Awaits a read of an earlier slice. It gives none if that has expired or is lost, or if it
+    /// is dispensable and in a failing store.
+    async fn if_readable<T>(
+        &self,
+        slice: Slice,
+        is_dispensable: bool,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<Option<T>> {
+        let Dispatch { service, store_reads, .. } = self.dispatch;
+        let from_ms = self.charter.settings.start_of(slice);
+        let found = match is_dispensable {
+            true => store_reads.unless_failing(&**service, from_ms, read).await,
+            false => read.await.map(Some),
+        };
+        match found {
+            Err(ServiceError::NotFound(_)) => Ok(None),
+            found => found,
+        }
+    }
+
+    /// A held event that cannot be read, made from what is known of its incident now.
     async fn remade(
         &self,
         id: &IncidentId,

@@ -104,6 +104,14 @@ impl State {
         Ask { slice: round.slice, times_ms, vehicles, with_kept: true, ..Ask::default() }
     }
 
+    /// Keeps the unheard vehicles due, since their past could not be read.
+    pub fn put_off_last_fixes(&mut self, round: &Round) {
+        for (_, vehicle) in &round.patrol.unheard {
+            let since = self.guards.edit(vehicle).and_then(|it| it.unheard_since.as_mut());
+            since.into_iter().for_each(|it| *it = round.slice);
+        }
+    }
+
     pub fn take_last_fixes(&mut self, ask: &Ask, evidence: &Evidence) {
         for vehicle in &ask.vehicles {
             if let Some(fix) = evidence.kept.get(vehicle).and_then(|it| it.last()) {
