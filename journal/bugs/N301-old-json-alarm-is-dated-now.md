@@ -13,4 +13,4 @@ To lose every alarm without a time's key was ruled out, since a live one matters
 
 **Test.** `an_old_alarm_whose_time_has_an_unknown_key_is_not_dated_now`, in `formats/tests/formats/alarms.rs`, seen to fail.
 
-**Cost.** A live row with a position, no time at all, and some other old date gets `alarm_lost`. A time inside a nested object is not seen.
+**Cost.** A live row with a position, no time at all, and some other old date gets `alarm_lost`. For nested times, see [N421](N421-nested-old-sos-is-dated-now.md).

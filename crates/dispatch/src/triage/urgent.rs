@@ -143,7 +143,7 @@ async fn guarded(
 }
 
 /// The fixes that may place the alarms which have no position: those in the shards' memory, and for
-/// an older alarm the stored ones before it.
+/// an older alarm the stored ones of the past hour.
 async fn tracks(
     service: &dyn Service,
     settings: &Settings,
@@ -170,7 +170,8 @@ async fn tracks(
     }
     latest_ms.retain(|_, it| (oldest_ms..from_ms + settings.gap_ms_max).contains(it));
     if let Some(last_ms) = latest_ms.values().copied().max() {
-        let read = service.whole_tracks(latest_ms.into_keys().collect(), oldest_ms, last_ms + 1);
+        let until_ms = last_ms.max(from_ms) + 1;
+        let read = service.whole_tracks(latest_ms.into_keys().collect(), oldest_ms, until_ms);
         reads.push(read.map_ok(|it| it.tracks).boxed());
     }
     let found = join_all(reads.into_iter().map(|it| timeout(PLACE_WAIT, it))).await;

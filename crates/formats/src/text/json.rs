@@ -17,7 +17,7 @@ use super::plain_json::PlainObjects;
 use super::{ROW_BYTES_MAX, after_marks, split_line};
 use crate::ReadOptions;
 use crate::refusal::{Cause, Fault};
-use crate::row::{Field, Fields, Mapping, Rows, may_name_a_time};
+use crate::row::{Field, Fields, Mapping, Rows};
 
 /// An object's keys and unparsed values, in order.
 #[derive(Default)]
@@ -304,9 +304,15 @@ impl<'a> Parser<'a> {
                 !matches!(fault.cause, Cause::Rivals(Field::Vehicle) | Cause::Undeclared);
             let vehicle = vehicle.ok().filter(|_| is_known).unwrap_or_default();
             fields.set(Field::Vehicle, vehicle.as_bytes());
-            let unread = self.object.members().filter(|(key, _)| may_name_a_time(key));
-            let unread = unread.map(|(_, raw)| value_text(raw));
-            match fields.is_old_by(unread, self.options) {
+            let lat = mapping.column(Field::Lat).map_or("", |at| &self.object.keys[at]);
+            let members = self.object.members().take(own_keys);
+            let times = nested::times(members.filter(|_| !fields.alarms().is_empty()), lat);
+            // Only a time beside the position can show it to be old, but any can show it to be live.
+            let is_old = [true, false].into_iter().all(|beside_only| {
+                let unread = times.iter().filter(|it| it.is_beside || !beside_only);
+                fields.is_old_by(unread.map(|it| value_text(it.value)), self.options)
+            });
+            match is_old {
                 true => self.rows.refuse_losing(fields.alarms(), fault.among(keys())),
                 false => self.rows.refuse_of(&fields, self.options, fault.among(keys())),
             }

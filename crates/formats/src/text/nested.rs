@@ -9,7 +9,7 @@ use serde_json::value::RawValue;
 
 use super::json::Object;
 use crate::ReadOptions;
-use crate::row::{is_wanted, leads_to_wanted, looks_required};
+use crate::row::{is_wanted, leads_to_wanted, looks_required, may_name_a_time};
 
 /// Nothing inside a value with a longer path is read or listed.
 const PATH_BYTES_MAX: usize = 128;
@@ -60,6 +60,31 @@ pub(super) fn wanted<'a>(
             if is_wanted(&path, options) {
                 found.push((path, value));
             }
+        }
+    }
+    found
+}
+
+/// A value whose name may be that of a time.
+pub(super) struct Time<'a> {
+    pub value: &'a RawValue,
+    /// Whether the object that has it also holds the position, at any depth.
+    pub is_beside: bool,
+}
+
+/// Those of a row whose latitude has this path.
+pub(super) fn times<'a>(
+    members: impl Iterator<Item = (impl AsRef<str>, &'a RawValue)>,
+    lat: &str,
+) -> Vec<Time<'a>> {
+    let mut left = Vec::from_iter(members.map(|(key, value)| (key.as_ref().to_owned(), value, 0)));
+    let mut found = Vec::new();
+    while let Some((path, value, name_at)) = left.pop() {
+        let inner = children(&path, value, LISTED_ELEMENTS_MAX);
+        left.extend(inner.map(|(inner, value)| (inner, value, path.len() + 1)));
+        let (parent, name) = path.split_at(name_at);
+        if may_name_a_time(name) {
+            found.push(Time { value, is_beside: lat.starts_with(parent) });
         }
     }
     found

@@ -227,3 +227,26 @@ fn a_misspelt_name_is_refused() {
     }
     assert!(fate_with(r#""speed":3"#, "--speed-column gps_speed --heading-column dir").is_ok());
 }
+
+/// N421
+#[test]
+fn an_old_alarm_whose_time_is_beside_its_nested_position_is_not_dated_now() {
+    let now_s = jiff::Timestamp::now().as_second();
+    let old_s = now_s - 30 * 86_400;
+    let (lat_column, lon_column) = (Some("gps.at.lat".into()), Some("gps.at.lon".into()));
+    let options = ReadOptions { lat_column, lon_column, ..ReadOptions::default() };
+    for (inner, outer, elsewhere, is_kept) in [
+        (old_s, 0, 0, false),
+        (0, old_s, 0, false),
+        (now_s, 0, old_s, true),
+        (0, 0, old_s, true),
+        (old_s, 0, now_s, true),
+    ] {
+        let gps = format!(r#"{{"at":{{"lat":1,"lon":2,"seen_at":{inner}}},"seen_at":{outer}}}"#);
+        let row = format!(
+            r#"{{"vehicle":"a","alarm":"sos","gps":{gps},"sim":{{"seen_at":{elsewhere}}}}}"#
+        );
+        let parsed = body::parse(BodyFormat::JsonLines, row.as_bytes(), &options).unwrap();
+        assert_eq!(Vec::from_iter(parsed.unplaced().map(|it| it.2.is_ok())), [is_kept], "{row}");
+    }
+}

@@ -63,9 +63,9 @@ impl Round {
         all.retain(|it| it.fix.time_ms >= oldest_ms);
         all.sort_by_key(|it| !it.has_press);
         all.truncate(LOOK_UPS_MAX);
-        let window = |Telling { fix, near, .. }: &Telling| {
-            let before = near.filter(|it| it.time_ms <= fix.time_ms);
-            before.map_or(oldest_ms, |it| it.time_ms.max(oldest_ms))..fix.time_ms + 1
+        let window = |Telling { fix, near, .. }: &Telling| match near.map(|it| it.time_ms) {
+            Some(near_ms) if near_ms <= fix.time_ms => near_ms.max(oldest_ms)..fix.time_ms + 1,
+            near_ms => oldest_ms..near_ms.unwrap_or(fix.time_ms + LOOK_BACK_MS) + 1,
         };
         let whole = all.iter().map(window).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
         // The slice's own evidence has had the rest.

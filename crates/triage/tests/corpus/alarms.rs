@@ -507,3 +507,14 @@ fn a_plans_own_alarm_counts_if_it_is_from_before_the_plans_end() {
         assert!((10..90).all(|s| !is_raised("door", s, 0)) && is_raised("sos", 40, 0));
     }
 }
+
+/// N420. The truck is unheard from 100 s to 1,400 s.
+#[test]
+fn a_late_press_with_no_earlier_position_in_reach_is_shown_at_the_next_and_not_at_the_latest() {
+    let shown = |at_s| {
+        let mut local = truck(100, [(at_s, unplaced(1_300, "sos"))]);
+        local.fixes.add(b"t", (1_400..4_100).step_by(10).map(fix_at).map(|it| (it, it.time_ms)));
+        run(&mut local, at_s + 20, true)[0].assessment.raised_at.unwrap()
+    };
+    assert_eq!([2_800, 4_000].map(shown), [95, 1_400].map(|it| fix_at(it).point));
+}
