@@ -12,6 +12,6 @@ State: fixed
 
 **Test.** `saving_a_plan_again_or_renaming_its_zone_changes_no_alert`, in that file, was seen to fail with no plan kept. `a_new_route_does_not_hold_for_the_fixes_from_before_it` holds the other side.
 
-**Cost.** A plan's record holds up to four earlier ones, usually one, which the limits on plans do not count. Deleting a zone drops the earlier plans that name it.
+**Cost.** A plan's record holds the earlier ones (see N415), usually one, which the limits on plans do not count. Deleting a zone drops the earlier plans that name it.
 
 **Not built.** Keeping the stored `from`. The new route would then hold for the last 45 s, so a truck that is rerouted from where it is would raise `corridor` for where it was.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::plan_form::PlanForm;
-use super::replaced_plans::Replaced;
+use super::replaced_plans::{Replaced, check_room};
 use super::tenant_plans::{Author, check_save, stored_name};
 use super::{Rules, old_plans, zones};
 use crate::input::{Named, check_name, stamp};
@@ -260,6 +260,7 @@ pub(super) fn saving(
         let removals = removals.chain(sweeping(rules, name, judged_ms)).take(SWEPT_MAX);
         let old = rules.plans.by_name.get(name).or(rules.plans.deleted.get(name));
         let replaced = old.map(|it| it.rest(judged_ms, now_ms)).unwrap_or_default();
+        check_room(&replaced)?;
         let mut new = Assignment { replaced, replaced_ms: old.map(|_| now_ms), ..new.clone() };
         if let Some(old) = rules.plans.by_name.get(name) {
             new.succeed(old);

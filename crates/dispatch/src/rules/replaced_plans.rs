@@ -4,22 +4,47 @@
 //! end. The new plan will not do for them either: a new route begins where the vehicle is now.
 
 use convoy_core::{Alarms, Millis, Vehicle};
+use convoy_service::ServiceError;
 use convoy_triage::{IN_DOUBT_MS, Plan};
 use serde::{Deserialize, Serialize};
 
 use super::plans::Assignment;
 use super::tenant_plans::Author;
+use crate::store;
 use crate::tags::Tag;
 
-/// Past this many, the oldest that is kept stands for those before it.
-const REPLACED_MAX: usize = 4;
+const REPLACED_MAX: usize = 100;
+/// So many of the latest may have any size. The earlier ones share these bytes.
+const LARGE_MAX: usize = 4;
+const BYTES_MAX: usize = 256 << 10;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Replaced {
     pub vehicles: Vec<Vehicle>,
     pub tag: Option<Tag>,
     pub plan: Plan,
     pub author: Author,
+}
+
+impl Replaced {
+    /// Takes the span of the next, if that goes on from it unchanged.
+    fn absorb(&mut self, next: &Self) -> bool {
+        let (span_ms, next_ms) = (self.plan.span_ms.clone(), &next.plan.span_ms);
+        let is_same = span_ms.end == next_ms.start
+            && *self == Self { plan: Plan { span_ms, ..next.plan.clone() }, ..next.clone() };
+        if is_same {
+            self.plan.span_ms.end = next_ms.end;
+        }
+        is_same
+    }
+}
+
+/// Puts a save off until some of these are spent. To drop one would misjudge its fixes.
+pub fn check_room(replaced: &[Replaced]) -> convoy_service::Result<()> {
+    let earlier = &replaced[..replaced.len().saturating_sub(LARGE_MAX)];
+    let has_room = replaced.len() <= REPLACED_MAX && store::to_bytes(&earlier).len() <= BYTES_MAX;
+    let why = "this plan has been changed too often in the last minutes";
+    has_room.then_some(()).ok_or_else(|| ServiceError::Overloaded(why.into()))
 }
 
 impl Assignment {
@@ -62,14 +87,13 @@ impl Assignment {
             plan: Plan { alarms: Alarms::NONE, ..self.in_effect() },
             author,
         });
-        replaced.retain_mut(|Replaced { plan: Plan { span_ms, .. }, .. }| {
+        replaced.retain_mut(|Replaced { plan: Plan { span_ms, corridor, .. }, .. }| {
             span_ms.end = span_ms.end.min(end_ms);
+            // Only its zones can still be in doubt.
+            corridor.take_if(|_| span_ms.end <= judged_ms);
             span_ms.end > span_ms.start.max(judged_ms - IN_DOUBT_MS)
         });
-        if replaced.len() > REPLACED_MAX {
-            replaced[1].plan.span_ms.start = replaced[0].plan.span_ms.start;
-            replaced.remove(0);
-        }
+        replaced.dedup_by(|next, it| it.absorb(next));
         replaced
     }
 }
@@ -84,7 +108,7 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::super::plan_form::PlanForm;
-    use super::super::shape::{GeoJson, Shape};
+    use super::super::shape::{GeoJson, POINTS_MAX, Shape};
     use super::super::{Rules, plans, zones};
     use super::*;
     use crate::input::stamp;
@@ -263,6 +287,48 @@ mod tests {
             let start_ms = rules.plans.by_name["run"].plan.span_ms.start;
             assert_eq!(start_ms, Settings::default().close_of(since) - 1);
         }
+    }
+
+    fn saved_at(rules: &Rules, mut plan: Value, now_ms: Millis) -> convoy_service::Result<Rules> {
+        (plan["vehicles"], plan["from"]) = (json!(["truck"]), json!(stamp(now_ms)));
+        let new = PlanForm::deserialize(&plan).unwrap().try_into().unwrap();
+        let changes = plans::saving(rules, "run", &new, now_ms - 55_000, now_ms)?;
+        Ok(rules.changed(changes.into_iter().map(|it| (it.key, it.value))))
+    }
+
+    #[test]
+    fn however_often_a_plan_is_saved_each_fix_keeps_its_own() {
+        let mut rules = Rules::default();
+        for s in 0..400 {
+            let plan = json!({"route": route([[1.0, 0.0], [2.0, 0.0]]), "width_m": 200 + s});
+            rules = saved_at(&rules, plan, 1_000 * s).unwrap();
+            let plans = &convoy_triage::Rules::plans(&rules)["truck"];
+            for fix_s in (s - 55).max(0)..=s {
+                let held = plans.iter().filter(|it| it.span_ms.contains(&(1_000 * fix_s)));
+                let widths = held.map(|it| i64::from(it.corridor.as_ref().unwrap().width_m));
+                assert_eq!(Vec::from_iter(widths), [200 + fix_s]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_save_waits_if_there_is_no_room_for_the_plan_that_it_replaces() {
+        let line = Vec::from_iter((0..POINTS_MAX).map(|it| [9.0 + it as f64 / 1e3, 50.0]));
+        let long = |width_m: i64| json!({"route": {"type": "LineString", "coordinates": line}, "width_m": width_m});
+        let refusals = |every_ms: Millis, wider_m: i64| {
+            let (mut rules, mut refusals) = (Rules::default(), 0);
+            for it in 0..20 {
+                match saved_at(&rules, long(200 + it * wider_m), it * every_ms) {
+                    Ok(next) => rules = next,
+                    Err(ServiceError::Overloaded(_)) => refusals += 1,
+                    Err(error) => panic!("{error}"),
+                }
+            }
+            saved_at(&rules, long(100), 19 * every_ms + 60_000).unwrap();
+            refusals
+        };
+        assert_eq!([refusals(100, 0), refusals(15_000, 1)], [0, 0]);
+        assert!(refusals(100, 1) > 0);
     }
 
     #[test]
