@@ -74,8 +74,8 @@ pub fn zones_near(scene: &Scene) -> Vec<String> {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Visits {
     open: Vec<(String, Point, Slice)>,
-    /// The last that it has left, and when. No earlier fix enters that again.
-    left: Vec<(String, Millis)>,
+    /// The last whose visits have ended, and when. No earlier fix enters those again.
+    left: Vec<(String, Point, Millis)>,
 }
 
 impl Visits {
@@ -98,26 +98,32 @@ impl Visits {
 
     /// Forgets the zones that it has left, or that are no longer forbidden. An alert lasts at least one slice.
     pub fn leave(&mut self, scene: &Scene) {
-        let lifted = Vec::from_iter(self.open.extract_if(.., |it| !is_forbidden(scene, &it.0)));
+        let lifted = Vec::from_iter(self.open.extract_if(.., |(zone, _, born)| {
+            *born < scene.round.slice && !is_forbidden(scene, zone)
+        }));
         for (zone, place, born) in lifted {
             // One that is still there has not been renamed.
             if !scene.holds(&zone, place) {
                 self.adopt(scene, born, place);
             }
+            self.left.push((zone, place, scene.now_ms));
         }
         let Some(few) = scene.last_few() else { return };
         let oldest_ms = scene.track[scene.track.len().saturating_sub(crossing::FIXES)].time_ms;
-        self.left.retain(|it| it.1 >= oldest_ms);
+        self.left.retain(|it| it.2 >= oldest_ms);
         let left = self.open.extract_if(.., |(zone, _, born)| {
             *born < scene.round.slice && few.iter().all(|it| scene.is_clear_of(zone, it.point))
         });
-        self.left.extend(left.map(|it| (it.0, few[0].time_ms)));
+        self.left.extend(left.map(|it| (it.0, it.1, few[0].time_ms)));
     }
 
     /// Notes those of some zones that it has entered. Returns where it did, if any.
     pub fn enter(&mut self, scene: &Scene, near: &[String]) -> Option<Fix> {
         let entry = |zone: &String| {
-            let left_ms = self.left.iter().rfind(|it| it.0 == *zone).map(|it| it.1);
+            let left = self.left.iter().filter(|(name, place, _)| {
+                name == zone || (!scene.holds(name, *place) && scene.holds(zone, *place))
+            });
+            let left_ms = left.map(|it| it.2).max();
             let since = scene.track.partition_point(|it| Some(it.time_ms) <= left_ms);
             let crossing =
                 || crossing::crossing(&Scene { track: &scene.track[since..], ..*scene }, zone);
