@@ -79,8 +79,7 @@ impl State {
         for ((vehicle, glance), behind) in
             std::mem::take(&mut round.patrol.glances).into_iter().zip(behind)
         {
-            let is_services = round.rules.is_watched_by_service(&vehicle)
-                || in_force(&vehicle).any(|it| !it.is_tenants);
+            let is_services = round.is_services(&vehicle, in_force(&vehicle));
             let teams =
                 || in_force(&vehicle).filter(|it| it.is_team && !(it.is_tenants && is_services));
             let is_escort = |it: &Vehicle| in_force(it).any(|a| teams().any(|b| Arc::ptr_eq(a, b)));

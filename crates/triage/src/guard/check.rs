@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use convoy_core::evidence::Evidence;
-use convoy_core::{Fix, Vehicle};
+use convoy_core::{Fix, Millis, Vehicle};
 
 use super::corridor::Returns;
 use super::dark::DARK_MS_DEFAULT;
@@ -30,6 +30,8 @@ struct Findings {
     /// The first breach of each rule since. If that is already over, the next slice ends its alert.
     breaches: Vec<(Rule, Finding)>,
     returns: Returns,
+    /// The time of the fix after which the open `dark` alert began.
+    dark_since_ms: Option<Millis>,
 }
 
 impl Findings {
@@ -66,11 +68,19 @@ impl Guard {
         track
     }
 
+    /// Takes the time from the last fix of a scene to its instant.
+    fn take_gap(&self, scene: &Scene, found: &mut Findings) {
+        if found.dark_since_ms.take_if(|it| self.contact.outgrows(scene, *it)).is_some() {
+            found.note(scene, Rule::Dark, Some(Kept));
+        }
+        found.note(scene, Rule::Dark, self.contact.dark(scene));
+    }
+
     /// Takes the last fix of a scene.
     fn take_fix(&mut self, scene: &Scene, found: &mut Findings) {
         let [earlier @ .., fix] = scene.track else { return };
         let gap = Scene { track: earlier, ..*scene };
-        found.note(&gap, Rule::Dark, self.contact.dark(&gap));
+        self.take_gap(&gap, found);
         self.contact.hear(fix);
         let detour = self.detours.follow(scene, true, &mut found.returns);
         found.note(scene, Rule::Corridor, detour);
@@ -110,7 +120,7 @@ impl Guard {
         found.note(end, Rule::Leap, self.trace.leaps.is_empty().then_some(Kept));
         found.note(end, Rule::Frozen, track.last().and_then(|it| self.trace.frozen(it)));
         found.note(end, Rule::Stop, self.trace.stop(end));
-        found.note(end, Rule::Dark, self.contact.dark(end));
+        self.take_gap(end, found);
 
         let last = &track[track.len().saturating_sub(crossing::FIXES - 1)..];
         let fading =
@@ -153,7 +163,7 @@ impl State {
                     && !seen.is_empty())
                 || self.awaits_silence(vehicle));
 
-        let end = Scene { round, all_plans: plans, now_ms, track: &track };
+        let end = Scene { round, vehicle, all_plans: plans, now_ms, track: &track };
         let entries =
             Vec::from_iter(round.patrol.open(vehicle, Subject::Guard(Rule::Entry)).cloned());
         for id in &entries {
@@ -169,6 +179,9 @@ impl State {
             guard.trace.leaps.extend(guard.trace.step.take().map(|it| it[0]));
         }
         let mut found = Findings { open: round.patrol.broken(vehicle), ..Findings::default() };
+        let dark = round.patrol.open(vehicle, Subject::Guard(Rule::Dark)).next();
+        found.dark_since_ms =
+            dark.and_then(|id| Some(self.alerts[id].last.as_ref()?.silence?.last_fix_ms));
         let detours =
             Vec::from_iter(round.patrol.open(vehicle, Subject::Guard(Rule::Corridor)).cloned());
         guard.detours.adopt(detours.iter().map(|it| it.born));

@@ -33,8 +33,18 @@ impl Detours {
         returns: &mut Returns,
     ) -> Option<Finding> {
         let (slice, mut first) = (scene.round.slice, None);
-        for (born, of_tenant) in self.0.iter_mut().zip([false, true]) {
-            match scene.corridor(of_tenant) {
+        let findings = [false, true].map(|of_tenant| scene.corridor(of_tenant));
+        // A plan changes sides when the service takes it over, or once the author of an old one is known.
+        for [from, to] in [[0, 1], [1, 0]] {
+            if self.0[to].is_none()
+                && !matches!(findings[to], Some(Kept))
+                && scene.corridors(from == 1).next().is_none()
+            {
+                self.0.swap(from, to);
+            }
+        }
+        for (born, finding) in self.0.iter_mut().zip(findings) {
+            match finding {
                 // A breach of this slice is raised all the same, and the next ends it.
                 Some(Kept) => {
                     returns.extend(born.take_if(|it| *it != slice).zip(scene.track.last().copied()))

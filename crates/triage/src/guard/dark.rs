@@ -43,6 +43,10 @@ impl State {
     }
 }
 
+fn limit_ms(scene: &Scene, planned_ms: Option<Millis>) -> Millis {
+    planned_ms.unwrap_or(DARK_MS_DEFAULT.max(scene.round.settings.gap_ms_max))
+}
+
 impl Contact {
     pub fn deaf_ms(&self) -> Millis {
         self.deaf.map_or(0, |it| it.0)
@@ -81,11 +85,28 @@ impl Contact {
 
     /// Judges the time from the last fix of a scene to its instant.
     pub fn dark(&self, scene: &Scene) -> Option<Finding> {
+        scene.by_limits(|it| it.dark_ms_max, |planned_ms| self.dark_by(scene, planned_ms))
+    }
+
+    /// Whether this gap breaks the service's limit, while only a tenant's has kept an earlier gap's alert open.
+    pub fn outgrows(&self, scene: &Scene, alerts_fix_ms: Millis) -> bool {
+        let [planned_ms, of_tenant_ms] = [false, true].map(|of_tenant| {
+            let plans = scene.plans().filter(|it| it.is_tenants == of_tenant);
+            plans.filter_map(|it| it.dark_ms_max).min()
+        });
+        let Some([before, last]) = scene.last_two() else { return false };
+        of_tenant_ms.is_some()
+            && alerts_fix_ms < last.time_ms
+            && last.time_ms - before.time_ms <= limit_ms(scene, planned_ms)
+            && scene.round.is_services(scene.vehicle, scene.plans())
+            && matches!(self.dark_by(scene, planned_ms), Some(Broken(..) | IfLonely(..)))
+    }
+
+    fn dark_by(&self, scene: &Scene, planned_ms: Option<Millis>) -> Option<Finding> {
         let known = scene.track.last().copied();
         let lost_ms = self.lost_ms.filter(|ms| known.is_none_or(|it| it.time_ms < *ms));
         let last = lost_ms.map(|ms| Fix::new(ms, known.unwrap_or_default().point)).or(known)?;
-        let planned_ms = scene.plans().filter_map(|it| it.dark_ms_max).min();
-        let limit_ms = planned_ms.unwrap_or(DARK_MS_DEFAULT.max(scene.round.settings.gap_ms_max));
+        let limit_ms = limit_ms(scene, planned_ms);
         if scene.now_ms - last.time_ms <= limit_ms {
             // A lone fix that gets past a jammer ends nothing.
             let is_lone = scene.last_two().is_some_and(|[a, b]| b.time_ms - a.time_ms > limit_ms);

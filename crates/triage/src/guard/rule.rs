@@ -56,6 +56,17 @@ pub enum Finding {
     Kept,
 }
 
+/// What two limits of one rule show together.
+pub fn graver(a: Option<Finding>, b: Option<Finding>) -> Option<Finding> {
+    let gravity = |it: &Option<Finding>| match it {
+        Some(Finding::Kept) => 0,
+        None => 1,
+        Some(Finding::IfLonely(..)) => 2,
+        Some(Finding::Broken(..)) => 3,
+    };
+    std::cmp::max_by_key(a, b, gravity)
+}
+
 pub fn in_words(span_ms: Millis) -> String {
     match span_ms / 1_000 {
         s if s % 60 == 0 => format!("{} min", s / 60),

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use convoy_core::{Fix, Millis, Point};
+use convoy_core::{Fix, Millis, Point, Vehicle};
 
-use super::plan::Plan;
+use super::plan::{Corridor, Plan};
 use super::rule::Finding::{self, Broken, Kept};
+use super::rule::graver;
 use crate::last_leg::LEG_MS;
 use crate::machine::Round;
 
@@ -21,6 +22,7 @@ pub const WILD_MS: Millis = 8_000;
 #[derive(Clone, Copy)]
 pub struct Scene<'a> {
     pub round: &'a Round,
+    pub vehicle: &'a Vehicle,
     /// In force or not.
     pub all_plans: &'a [Arc<Plan>],
     /// That of its last fix, or the slice's end.
@@ -35,10 +37,35 @@ fn around(place: Point, away_m: f64) -> impl Iterator<Item = Point> {
     steps.into_iter().map(move |step| place.moved_m(step.map(|it| it * away_m)))
 }
 
+impl Round {
+    /// Whether the service guards a vehicle, of which these plans are in force.
+    pub(super) fn is_services<'a>(
+        &self,
+        vehicle: &Vehicle,
+        mut plans: impl Iterator<Item = &'a Arc<Plan>>,
+    ) -> bool {
+        plans.any(|it| !it.is_tenants) || self.rules.is_watched_by_service(vehicle)
+    }
+}
+
 impl<'a> Scene<'a> {
     /// Those in force.
     pub fn plans(self) -> impl Iterator<Item = &'a Arc<Plan>> + Clone {
         self.all_plans.iter().filter(move |it| it.span_ms.contains(&self.now_ms))
+    }
+
+    /// Judges by the shortest of its plans' limits, or else by the default, for which `judge` gets `None`.
+    /// A tenant's limit does not take the default away from a vehicle that the service guards.
+    pub fn by_limits(
+        &self,
+        of: fn(&Plan) -> Option<Millis>,
+        judge: impl Fn(Option<Millis>) -> Option<Finding>,
+    ) -> Option<Finding> {
+        let planned_ms = self.plans().filter_map(|it| of(it)).min();
+        let has_both = planned_ms.is_some()
+            && self.plans().all(|it| it.is_tenants || of(it).is_none())
+            && self.round.is_services(self.vehicle, self.plans());
+        if has_both { graver(judge(None), judge(planned_ms)) } else { judge(planned_ms) }
     }
 
     pub fn last_two(&self) -> Option<[Fix; 2]> {
@@ -78,10 +105,14 @@ impl<'a> Scene<'a> {
         zones.any(|it| !self.is_clear_of(it, place))
     }
 
+    pub fn corridors(self, of_tenant: bool) -> impl Iterator<Item = &'a Corridor> {
+        let plans = self.plans().filter(move |it| it.is_tenants == of_tenant);
+        plans.filter_map(|it| it.corridor.as_ref())
+    }
+
     /// It must keep to one of the service's corridors, and to one of its tenant's.
     pub fn corridor(&self, of_tenant: bool) -> Option<Finding> {
-        let plans = self.plans().filter(|it| it.is_tenants == of_tenant);
-        let corridors = || plans.clone().filter_map(|it| it.corridor.as_ref());
+        let corridors = || self.corridors(of_tenant);
         let Some(width_m) = corridors().map(|it| it.width_m).min() else { return Some(Kept) };
         let is_in = |fix: &Fix, part| {
             corridors().any(|it| it.holds(fix.point, part)) || self.may_stand_at(fix.point)

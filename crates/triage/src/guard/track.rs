@@ -166,7 +166,10 @@ impl Trace {
 
     pub fn stop(&self, scene: &Scene) -> Option<Finding> {
         let Some(stand) = self.stand else { return Some(Kept) };
-        let planned_ms = scene.plans().filter_map(|it| it.stop_ms_max).min();
+        scene.by_limits(|it| it.stop_ms_max, |planned_ms| self.stop_by(scene, stand, planned_ms))
+    }
+
+    fn stop_by(&self, scene: &Scene, stand: Fix, planned_ms: Option<Millis>) -> Option<Finding> {
         let limit_ms = planned_ms.or(self.has_driven.then_some(STOP_MS_DEFAULT));
         let close_ms = scene.round.settings.close_of(scene.round.slice);
         let limit_ms = limit_ms.filter(|it| close_ms - stand.time_ms > *it);

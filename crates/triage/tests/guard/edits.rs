@@ -1,0 +1,94 @@
+//! Plans that change while a breach goes on, and those of a tenant beside the service's guard.
+
+use convoy_core::Fix;
+use convoy_triage::{Corridor, Local, Plan};
+
+use super::stage::{Orders, Story, in_words, off, place};
+use super::{NEVER, dark_after, forbidding, halting, motorway, planned, vans, watched};
+
+fn of_tenant(orders: Orders) -> Orders {
+    Orders { tenants_plan: orders.plan, ..Orders::default() }
+}
+
+#[test]
+fn a_tenants_longer_limits_leave_the_services_guard_as_it_is() {
+    let limits =
+        |s: i64| planned(&[], |it| [it.stop_ms_max, it.dark_ms_max] = [Some(1_000 * s); 2]);
+    let stop = |orders| Story::new(1_400, halting(), orders);
+    let dark = |orders| Story::new(900, off(500, NEVER, halting()), orders);
+    let beside = |service, s| Orders { tenants_plan: limits(s).plan, ..service };
+    for service in [watched(), planned(&[], |_| {})] {
+        stop(beside(service.clone(), 604_800)).gives("stop");
+        dark(beside(service, 604_800)).gives("dark");
+    }
+    stop(beside(watched(), 604_800)).with(vans(3, 100, NEVER)).gives("");
+    stop(beside(watched(), 960)).with(vans(3, 100, NEVER)).gives("stop");
+    stop(beside(watched(), 960)).gives("stop");
+    dark(Orders { tenants_plan: dark_after(120).plan, ..watched() }).gives("dark");
+    stop(of_tenant(limits(604_800))).gives("");
+    dark(beside(Orders { is_watched: true, ..dark_after(3_600) }, 604_800)).gives("");
+}
+
+#[test]
+fn a_tenants_short_limit_hides_no_breach_of_the_services() {
+    let found = |orders: Orders, times_s: &[i64]| {
+        let story = Story::new(0, motorway(), orders);
+        let mut local = Local::new(&Default::default(), -1);
+        let fix = |s: i64| Fix::new(1_000 * s, place([15.0 * s as f64, 0.0]));
+        local.fixes.add(b"v0", times_s.iter().map(|s| (fix(*s), 1_000 * s)));
+        in_words(&Vec::from_iter((0..130).flat_map(|it| story.take(&mut local, it))))
+    };
+    let beside = |service| Orders { tenants_plan: dark_after(60).plan, ..service };
+    for service in [dark_after(300), planned(&[], |_| {})] {
+        assert_eq!(found(beside(service.clone()), &[0, 90, 180, 270, 360]), "dark /dark dark");
+        assert_eq!(found(beside(service.clone()), &[0, 20, 40]), "dark");
+        assert_eq!(found(beside(service), &[0, 20, 40, 500]), "dark");
+    }
+    assert_eq!(found(beside(Orders::default()), &[0, 90, 180, 270, 360]), "dark");
+}
+
+#[test]
+fn a_corridors_alert_goes_on_when_its_plan_changes_sides() {
+    let line = [[0.0, 0.0], [900.0, 0.0]].map(place);
+    let service = planned(&[], |it| it.corridor = Some(Corridor::new(&line, 400)));
+    let tenant = of_tenant(service.clone());
+    for (first, then) in [(&service, &tenant), (&tenant, &service)] {
+        Story::new(400, motorway(), first.clone()).then(300, then.clone()).gives("corridor");
+    }
+}
+
+/// The truck is in it from 100 to 120 s.
+const PORT: [i32; 4] = [2_200, -5_000, 2_640, 5_000];
+
+#[test]
+fn renaming_a_zone_that_has_just_been_crossed_raises_no_second_entry() {
+    let renamed = planned(&[("dock", PORT)], |it| it.forbidden_zones = vec!["dock".into()]);
+    for from_s in (170..260).step_by(10) {
+        let story = Story::new(300, motorway(), forbidding(PORT));
+        story.then(from_s, renamed.clone()).gives("entry /entry");
+    }
+}
+
+#[test]
+fn a_gap_between_two_plans_leaves_one_entry_for_one_pass() {
+    // It is in the zone from 100 to 190 s.
+    let orders = Orders { is_watched: true, ..forbidding([2_200, -5_000, 4_180, 5_000]) };
+    let during = |span_ms| orders.plan.clone().map(|it| Plan { span_ms, ..it });
+    for (until_ms, from_ms) in [(175_000, 195_000), (188_000, 200_000)] {
+        let (plan, tenants_plan) = (during(0..until_ms), during(from_ms..i64::MAX));
+        let orders = Orders { plan, tenants_plan, ..orders.clone() };
+        Story::new(400, motorway(), orders).gives("entry /entry");
+    }
+}
+
+#[test]
+fn an_entry_is_raised_though_its_plan_ends_in_the_same_slice() {
+    let mut orders = Orders { is_watched: true, ..forbidding(PORT) };
+    orders.plan.as_mut().unwrap().span_ms.end = 117_000;
+    let story = Story::new(200, motorway(), orders);
+    let mut local = Local::new(&Default::default(), -1);
+    let fix = |s: i64| Fix::new(1_000 * s, place([22.0 * (s - 12) as f64, 0.0]));
+    local.fixes.add(b"v0", (0..300).map(|s| (fix(s), 1_000 * s)));
+    let entries = Vec::from_iter((0..20).flat_map(|it| story.take(&mut local, it)));
+    assert_eq!(in_words(&entries), "entry /entry");
+}
