@@ -16,6 +16,6 @@ An alert that the backup had foretold of that slice is sent again, which no test
 **Cost.** A new type of message.
 
 **What is left.** A receiver that ignores the message keeps those alerts open. Backups of 0.6.0 and earlier do not tell their last slice, so their restores send none.
-A start from before the backup that the original released after it is not covered.
+See also [N371](N371-restore-keeps-an-ended-silence-untold.md) and [N372](N372-released-alert-outlives-a-restore.md).
 
 **Expected failure.** `tests/known-bugs/upgrade/open/N318-*.py`, for a backup of 0.6.0.

@@ -70,8 +70,8 @@ impl Delivery {
 
     /// Tries until the receiver takes the message.
     async fn post(&self, message: Message, failures: &watch::Sender<String>) -> Receipt {
-        let Message { id: (slice, key), body, receipt, .. } = message;
-        let id = format!("{}_{slice}_{key}", self.descent.timeline_of(slice));
+        let Message { id: (slice, key), sent_in, body, receipt, .. } = message;
+        let id = format!("{}_{slice}_{key}", self.descent.timeline_of(sent_in));
         let mut gap = RETRY_GAP_FIRST;
         while let Err(failure) = self.sender.post(&id, &body).await {
             failures.send_replace(failure.cause);

@@ -21,8 +21,10 @@ use convoy_triage::{Assessment, Bygone, Silence};
 use convoy_triage::{IncidentId, is_end};
 
 pub struct Message {
-    /// Its `webhook-id` is made of the timeline of this slice, the slice, and this key.
+    /// Its `webhook-id` is made of the timeline of `sent_in`, this slice, and this key.
     pub id: (Slice, String),
+    /// A later slice if it has been released, since a restore may not have done so.
+    pub sent_in: Slice,
     pub incident: IncidentId,
     pub body: Vec<u8>,
     pub receipt: Receipt,
@@ -42,6 +44,11 @@ pub struct Writer<'a> {
     pub charter: &'a Charter,
     pub rules: &'a Rules,
     pub assessed: &'a Latest,
+}
+
+/// Where an incident is, and after which slice, when its message is released.
+fn release(place: Point, now: Slice) -> Value {
+    json!({ "lat": place.lat(), "lon": place.lon(), "slice": now })
 }
 
 impl Writer<'_> {
@@ -76,12 +83,13 @@ impl Writer<'_> {
         ranking: Option<Ranking>,
     ) -> Message {
         let timestamp = rfc3339(self.charter.settings.end_of(slice));
+        let sent_in = data["released"]["slice"].as_i64().unwrap_or(slice);
         let mut body = json!({ "type": data["type"], "timestamp": timestamp, "data": data });
         if let Some(ranking) = ranking {
             body["assessment"] = json!(ranking);
         }
-        let id = (slice, key);
-        Message { id, incident, body: body.to_string().into_bytes(), receipt: Receipt::default() }
+        let (id, body) = ((slice, key), body.to_string().into_bytes());
+        Message { id, sent_in, incident, body, receipt: Receipt::default() }
     }
 
     pub fn of_event(&self, event: &Event, notice: Notice) -> Message {
@@ -91,8 +99,8 @@ impl Writer<'_> {
         let (mut receipt, cursor) =
             (Receipt { learnt, ..Receipt::default() }, Cursor { slice, index: Some(index) });
         match released_at {
-            Some(place) => {
-                data["released"] = json!({ "lat": place.lat(), "lon": place.lon() });
+            Some((place, now)) => {
+                data["released"] = release(place, now);
                 receipt.released = Some(cursor);
             }
             None => receipt.cursor = Some(cursor),
@@ -112,8 +120,7 @@ impl Writer<'_> {
         let has_ended = assessment.silence.is_some_and(|it| it.ended.is_some());
         let released = (!has_ended && now > slice).then(|| Cursor::after_slice(slice));
         if released.is_some() {
-            data["released"] =
-                json!({ "lat": assessment.place.lat(), "lon": assessment.place.lon() });
+            data["released"] = release(assessment.place, now);
         }
         // A silence can end in the slice in which it starts.
         let mark = if has_ended && slice == incident.born { 'e' } else { 'a' };
@@ -156,7 +163,7 @@ impl Writer<'_> {
             slice: assessment.slice,
             index: bygone.index,
             vehicles: bygone.last_members.clone(),
-            released_at: Some(bygone.end.place),
+            released_at: Some((bygone.end.place, assessment.slice)),
             learnt: Vec::new(),
         };
         let end = self.of_event(&Event::Group(bygone.end.clone()), notice);

@@ -56,8 +56,8 @@ pub struct Notice {
     pub slice: Slice,
     pub index: u32,
     pub vehicles: Vec<Vehicle>,
-    /// Where the incident is, if its event was held.
-    pub released_at: Option<Point>,
+    /// Where the incident is, and after which slice, if its event was held.
+    pub released_at: Option<(Point, Slice)>,
     /// What has changed in the memory since the notice before, up to and with this event.
     pub learnt: Vec<Entry>,
 }

@@ -376,6 +376,14 @@ impl<'a> Runner<'a> {
             let mut message = writer.of_restore(first);
             message.receipt.learnt.extend(foretold.map(|(id, _)| Memory::default().entry(id)));
             self.delivery.deliver(&mut self.state, &mut [message].into_iter()).await?;
+            // The original may have ended those that outlast the restore.
+            let again = self.state.memory().told.keys().filter_map(|id| {
+                let assessment = writer.assessed.get(id).filter(|it| it.raised < first)?;
+                let silence = assessment.silence.filter(|it| it.ended.is_none())?;
+                Some(writer.of_silence(assessment, silence, slice))
+            });
+            let mut again = Vec::from_iter(again).into_iter();
+            self.delivery.deliver(&mut self.state, &mut again).await?;
         }
         Ok(())
     }
@@ -536,7 +544,7 @@ impl<'a> Runner<'a> {
             }
             self.state.progress.lost_slices += i64::from(known.len() < of_slice.len());
             let before = before.as_deref().unwrap_or(roster);
-            self.deliver_held(rules, &known, &events, before, memory).await?;
+            self.deliver_held((rules, slice), &known, &events, before, memory).await?;
         }
         Ok(())
     }
@@ -619,7 +627,7 @@ impl<'a> Runner<'a> {
 
     async fn deliver_held(
         &mut self,
-        rules: &Rules,
+        (rules, now): (&Rules, Slice),
         released: &[HeldEvent],
         events: &[Event],
         before: &Roster,
@@ -638,7 +646,8 @@ impl<'a> Runner<'a> {
         let messages = wanted.map(|(held, event)| {
             let (id, index) = (IncidentId::of(event), held.index);
             let (vehicles, learnt) = (judge.members(&id, event), vec![memory.entry(&id)]);
-            let notice = Notice { slice, index, vehicles, released_at: Some(held.place), learnt };
+            let notice =
+                Notice { slice, index, vehicles, released_at: Some((held.place, now)), learnt };
             Writer { charter, rules, assessed }.of_event(event, notice)
         });
         let mut messages = Vec::from_iter(messages).into_iter();

@@ -124,17 +124,20 @@ async fn conform(node: &Arc<ClusterNode>, view: &View) -> io::Result<()> {
     remember(node, view).await?;
     let topology = &view.topology;
     let held: BTreeMap<_, _> = topology.held_by(node.id).collect();
+    if topology.nodes.get(&node.id).is_none_or(|it| it.standing != Standing::Active) {
+        // Some have left this node before its drain.
+        for group in (0..topology.groups.len() as GroupId).filter(|it| !held.contains_key(it)) {
+            if let Err(error) = history::journal::stop_vouching(&node.histories, group).await {
+                tracing::warn!(%error, "cannot mark the journal as incomplete");
+            }
+        }
+    }
     // A copy whose move was called off early is running, but has stored nothing.
     let running = node.replicas().into_iter().map(|(group, _)| group);
     for group in BTreeSet::from_iter(running.chain(node.host.stored_groups())) {
         // A group that this view has never heard of belongs to a newer one.
         if !held.contains_key(&group) && (group as usize) < topology.groups.len() {
             tracing::info!(group = topology.name(group), "discarding a copy that has moved");
-            if topology.nodes.get(&node.id).is_none_or(|it| it.standing != Standing::Active)
-                && let Err(error) = history::journal::stop_vouching(&node.histories, group).await
-            {
-                tracing::warn!(%error, "cannot mark the journal as incomplete");
-            }
             discard(node, group).await;
         }
     }

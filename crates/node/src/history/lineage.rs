@@ -192,6 +192,15 @@ pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica
     }
 }
 
+impl Stored<'_> {
+    async fn enter_as_owner(&self, journal: &Journal) -> Result<()> {
+        match journal.contains(&(self.own, JournalEntry::Owner)) {
+            true => Ok(()),
+            false => self.add(self.own, JournalEntry::Owner).await,
+        }
+    }
+}
+
 /// A log's leader.
 pub(super) struct Heir<'a> {
     pub(super) node: &'a HistoryNode,
@@ -216,6 +225,10 @@ impl Heir<'_> {
                 self.mind_partial_takeover(&stored, &journal, &catalog.lineage).await?;
             }
         } else if self.history.group == CONTROL {
+            // A takeover may not have reached the store.
+            if catalog.lineage.taken.is_some() && catalog.lineage.restored_as.is_some() {
+                stored.enter_as_owner(&journal).await?;
+            }
             let (_, passed_ms) = self.history.state.lock().revocations;
             stored.mirror_revocations(self.node, &journal, passed_ms).await?;
         }
@@ -239,9 +252,7 @@ impl Heir<'_> {
         }
         // Restores go by this journal too. The original does not, and no lease has shown it to be gone.
         let control = Stored::of(node, CONTROL)?.expect("the node has a store");
-        if !control.list().await?.contains(&(own, JournalEntry::Owner)) {
-            control.add(own, JournalEntry::Owner).await?;
-        }
+        control.enter_as_owner(&control.list().await?).await?;
         for &ancestor in &lineage.ancestors {
             if has_any(stored.objects, ancestor, self.history.group).await? {
                 self.edit(|Catalog { lineage, .. }| {

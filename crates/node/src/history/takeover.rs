@@ -115,6 +115,7 @@ async fn go_on_without_store(node: &HistoryNode, fault: Fault) -> Result<()> {
     let (view, Descent { is_drill, .. }) = (node.view()?, descent(node).await?);
     if is_drill {
         node.ask(CONTROL, &TakeOver(CONTROL, Leases::new())).await?;
+        spread(node, CONTROL, JournalEntry::Owner).await?;
     }
     let forgo = async |group| node.ask(group, &ForgoStore(group)).await;
     let waited = try_join_all((0..view.topology.groups.len() as GroupId).map(forgo)).await;
