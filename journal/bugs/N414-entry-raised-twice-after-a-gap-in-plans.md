@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `a_gap_between_two_plans_leaves_one_entry_for_one_pass`, which failed before.
 
-**Cost.** None. By itself this note would have made N418 worse, so they were fixed together.
+**Cost.** None. By itself this note would have made N419 worse, so they were fixed together.

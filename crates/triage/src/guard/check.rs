@@ -10,7 +10,6 @@ use convoy_core::{Fix, Millis, Vehicle};
 
 use super::corridor::Returns;
 use super::dark::DARK_MS_DEFAULT;
-use super::inquiry::LOOK_BACK_SLICES;
 use super::plan::Plan;
 use super::rule::Finding::{self, Broken, IfLonely, Kept};
 use super::rule::Rule;
@@ -222,9 +221,7 @@ impl State {
         round.patrol.sleepers.extend(sleeper.map(|it| (it, vehicle.clone())));
         guard.unheard_since.take_if(|_| guard.has_past);
         if track.last().is_none_or(|it| it.time_ms < now_ms - WATCHED_BEFORE_MS) {
-            let is_secured = plans.iter().any(|it| !it.secure_zones.is_empty());
-            let most =
-                if is_secured { slices(&round.settings, LOOK_BACK_MS) } else { LOOK_BACK_SLICES };
+            let most = slices(&round.settings, LOOK_BACK_MS);
             let since = guard.unheard_since.filter(|it| round.slice - it < most);
             round.patrol.unheard.extend(since.map(|it| (it, vehicle.clone())));
         }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use convoy_core::evidence::{Ask, Evidence};
-use convoy_core::{Fix, Millis, Point, Slice, Vehicle};
+use convoy_core::{Fix, Millis, Point, Vehicle};
 
 use super::alarm_place::Telling;
 use super::rule::Finding::Broken;
@@ -16,9 +16,8 @@ use crate::state::State;
 /// The rest wait for a later slice.
 pub const INQUIRIES_MAX: usize = 16;
 /// So many vehicles that are dark when their guard begins are looked for in a slice, the latest
-/// first, and for so many slices. One with a secure zone is looked for as long as it can be found.
+/// first. The rest wait for as long as they can be found.
 const LOOK_BACKS_MAX: usize = 16;
-pub const LOOK_BACK_SLICES: Slice = 30;
 /// So many trackers that repeat a position are examined in a slice, from so long before.
 const REPEATERS_MAX: usize = 256;
 const BEFORE_REPEATS_MS: Millis = 100_000;

@@ -1,4 +1,4 @@
-//! Plans that change while a breach goes on, and those of a tenant beside the service's guard.
+//! Plans that begin or change while a breach goes on, and those of a tenant beside the service's guard.
 
 use convoy_core::Fix;
 use convoy_triage::{Corridor, Local, Plan};
@@ -91,4 +91,30 @@ fn an_entry_is_raised_though_its_plan_ends_in_the_same_slice() {
     local.fixes.add(b"v0", (0..300).map(|s| (fix(s), 1_000 * s)));
     let entries = Vec::from_iter((0..20).flat_map(|it| story.take(&mut local, it)));
     assert_eq!(in_words(&entries), "entry /entry");
+}
+
+/// How many of some trucks are raised, that went dark on the road so long before their watch began.
+fn raised_of_dark(trucks: usize, before_s: i64) -> usize {
+    let colleagues = Vec::from_iter((0..trucks).map(|it| format!("t{it:04}").into()));
+    let watch = Orders { colleagues, ..Orders::default() };
+    let mut local = Local::new(&Default::default(), -1);
+    for (number, truck) in watch.colleagues.iter().enumerate() {
+        let fix = |s: i64| Fix::new(1_000 * s, place([20.0 * s as f64, 500.0 * number as f64]));
+        local.fixes.add(truck.as_bytes(), (0..=60).step_by(10).map(|s| (fix(s), 1_000 * s)));
+    }
+    let story = Story::new(0, motorway(), Orders::default()).then(60 + before_s, watch);
+    let entries =
+        Vec::from_iter((0..before_s / 10 + 100).flat_map(|it| story.take(&mut local, it)));
+    in_words(&entries).split(' ').filter(|it| *it == "dark").count()
+}
+
+#[test]
+fn hundreds_that_are_dark_when_their_guard_begins_are_all_raised() {
+    assert_eq!(raised_of_dark(700, 400), 700);
+}
+
+#[test]
+#[should_panic(expected = "N418")]
+fn open_n418_so_are_those_whose_turn_comes_an_hour_after_their_last_fix() {
+    assert_eq!(raised_of_dark(700, 3_400), 700, "N418");
 }

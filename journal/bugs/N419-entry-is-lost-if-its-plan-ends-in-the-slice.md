@@ -1,4 +1,4 @@
-# N418: an `entry` is lost if its plan ends in the same slice
+# N419: an `entry` is lost if its plan ends in the same slice
 
 State: fixed
 
