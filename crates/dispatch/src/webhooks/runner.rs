@@ -564,7 +564,7 @@ impl<'a> Runner<'a> {
             false => read.await.map(Some),
         };
         match found {
-            Err(ServiceError::NotFound(_)) => Ok(None),
+            Err(ServiceError::Rejected(_) | ServiceError::NotFound(_)) => Ok(None),
             found => found,
         }
     }

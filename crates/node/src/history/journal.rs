@@ -303,7 +303,7 @@ impl<'a> Stored<'a> {
         Ok(())
     }
 
-    /// Adds the orders on this disk that the control log's `journal` lacks, and deletes spent ones.
+    /// Adds the orders on this disk, earlier timelines' too, that the control log's `journal` lacks, and deletes spent ones.
     pub(super) async fn mirror_revocations(
         &self,
         node: &HistoryNode,
@@ -312,7 +312,7 @@ impl<'a> Stored<'a> {
     ) -> Result<()> {
         let on_disk = ReadJournal(CONTROL).serve(&node.shared(), Bytes::new()).await?;
         for &(timeline, entry) in on_disk.difference(journal) {
-            if timeline == self.own && is_order(&entry) {
+            if is_order(&entry) {
                 self.add(timeline, entry).await?;
             }
         }
