@@ -1,6 +1,6 @@
 # N254: `trust-disk` while the store is down undoes erasures and revocations until it is back
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model).
 
@@ -14,5 +14,8 @@ No disk can vouch for a stale copy. Only what a missed order could cover waits: 
 
 **Tests.** `tests/known-bugs/cluster/fixed/N254-*.py`, which was an expected failure, and `a_last_copy_waits_for_a_dead_store_…` in `simulation/compaction/restored.rs`.
 
-**Cost.** With most disks of a log lost and the store down, issued tokens get 503, senders' too, earlier fixes cannot be read, a backlog gets `retry`, and no shard splits.
+**Cost.** With most disks of a log lost and the store down, issued tokens get 503, senders' too, earlier fixes cannot be read, and no shard splits.
 That is also so if the copy had missed nothing. A new call, 206.
+
+**What is left.** Ingest and triage do not wait, since that held up alarms ([N426](N426-outage-sos-waits-for-the-store.md)). So an erased position that is sent again during the wait is kept as a late one,
+and an SOS without GPS can be placed by an erased fix: `tests/known-bugs/open/N254-*.py`.

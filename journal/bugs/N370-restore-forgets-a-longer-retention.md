@@ -1,6 +1,6 @@
 # N370: a restore deletes history that a later `retain` has said to keep
 
-State: fixed, if a journal answers as the restore starts
+State: partly fixed
 
 **Found by** a developer (a model), by reading, and then shown on the real programs.
 
@@ -17,3 +17,4 @@ A shorter one is not repeated, on purpose: it may be the mistake that the restor
 
 **Limits.** The journals are read once, so that a later order stands. On new machines whose store is down or not set, the backup's period holds, as it does for an order on 0.6.0.
 A stale control log still loses the orders that it has missed.
+A restore also forgets one that an earlier drill gave before `take-over`: `tests/known-bugs/open/N370-*.py`.

@@ -38,7 +38,7 @@ pub(super) const FENCED: &str =
     "a restore of this cluster has taken over its objects; stop one of the two clusters";
 const TOKENS_WAIT: &str = "this cluster takes no issued token and no sign-in until the object store \
     tells which were revoked. If that is gone, give `convoy admin take-over --without-lease`, and revoke them again";
-const FIXES_WAIT: &str = "fixes from before the loss of disks are neither read nor taken until the object store \
+const FIXES_WAIT: &str = "fixes from before the loss of disks are not read until the object store \
     tells which were erased. If that is gone, give `convoy admin take-over --without-lease`, and erase them again";
 
 pub(super) fn awaits_store(node: &HistoryNode, lineage: &Lineage) -> bool {
@@ -75,10 +75,7 @@ impl History {
     }
 
     /// The log may have yet to learn of erasures with bounds up to this.
-    pub fn doubted_before_ms(&self, node: &HistoryNode) -> Millis {
-        if self.require_replayed(node).is_err() {
-            return Millis::MAX;
-        }
+    fn doubted_before_ms(&self, node: &HistoryNode) -> Millis {
         let state = self.state.lock();
         match awaits_store(node, &state.catalog.lineage) {
             true => state.awaits_store_since_ms.unwrap_or(Millis::MAX),

@@ -3,7 +3,7 @@
 //! A fix that is dated just after an erasure may repeat one that was ahead of the clock, or one that
 //! was saved since. It is called erased here, and the node that answers the client looks which it is.
 
-use convoy_core::{FixBatch, Millis, Verdict};
+use convoy_core::{FixBatch, Verdict};
 
 use super::IngestNode;
 use super::queue::Batch;
@@ -22,18 +22,17 @@ pub(super) fn disown(
         return Ok(());
     }
     let history = node.histories.of(node.log_of(batch.shard())?)?;
-    // A shard that has gone back may be about to learn of an erasure.
-    let (doubted_ms, catalog) = (history.doubted_before_ms(&node.histories), history.catalog());
-    let latest_ms = catalog.erased_before_ms.unwrap_or(Millis::MIN);
-    if doubted_ms.max(latest_ms) == Millis::MIN {
+    // A restored shard may be about to learn of an erasure.
+    if history.require_replayed(&node.histories).is_err() {
+        verdicts.iter_mut().filter(|it| is_known(it)).for_each(|it| *it = Verdict::Retry);
         return Ok(());
     }
+    let catalog = history.catalog();
+    let Some(latest_ms) = catalog.erased_before_ms else { return Ok(()) };
     let rows = batch.parts().flat_map(FixBatch::iter).zip(verdicts);
     for ((vehicle, fix), verdict) in rows.filter(|(_, verdict)| is_known(verdict)) {
         let earliest_ms = fix.time_ms - copy.machine.charter.settings.ahead_ms_max;
-        if earliest_ms < doubted_ms {
-            *verdict = Verdict::Retry;
-        } else if earliest_ms < latest_ms && catalog.tombstones.covers(vehicle, earliest_ms) {
+        if earliest_ms < latest_ms && catalog.tombstones.covers(vehicle, earliest_ms) {
             *verdict = Verdict::Erased;
         }
     }

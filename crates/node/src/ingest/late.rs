@@ -211,7 +211,7 @@ async fn commit(
     let (unfiled_bytes, expired_ms) = copy.machine.glance(look).await;
     let received_ms = *stamp(node, copy).await?.start();
     let history = node.histories.of(node.log_of(shard)?)?;
-    let doubted_ms = history.doubted_before_ms(&node.histories);
+    let knows_erasures = history.require_replayed(&node.histories).is_ok();
     let (charter, catalog) = (&copy.machine.charter, history.catalog());
     let has_expired = expired_ms > charter.settings.start_of(charter.first_slice);
     let long_ago_ms = received_ms - LATE_AGE_MS_MAX - charter.settings.ahead_ms_max;
@@ -227,15 +227,14 @@ async fn commit(
         let dated = fix.on_track(received_ms, screen.ahead_ms_max);
         // An alarm of the present does not wait for a restore's erasures, as no timely fix does.
         let is_fresh = dated.time_ms >= received_ms - charter.settings.lateness_ms;
-        let knows_erasures = dated.time_ms.saturating_sub(screen.ahead_ms_max) >= doubted_ms;
         verdicts.push(match knows_erasures || (is_fresh && !fix.alarms.is_empty()) {
             true => screen.judge(vehicle, &dated),
             false => Verdict::Deferred,
         });
         if verdicts.last() == Some(&Verdict::Kept) {
             // A misdated row may be one that was erased, whose place must not come back.
-            let is_doubtful = dated != fix
-                && (doubted_ms > long_ago_ms || screen.tombstones.covers(vehicle, long_ago_ms));
+            let is_doubtful =
+                dated != fix && (!knows_erasures || screen.tombstones.covers(vehicle, long_ago_ms));
             let fix = if is_doubtful { Fix::unplaced(Some(fix.time_ms), fix.alarms) } else { fix };
             kept.push_any(vehicle, &fix).expect("it was in a batch");
         }

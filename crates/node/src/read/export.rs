@@ -169,11 +169,27 @@ impl Call for ListArchive {
     const LANE: Lane = Lane::Bulk;
     type Reply = Listing;
 
+    async fn serve(self, node: &Arc<ReadNode>, body: Bytes) -> Result<Listing> {
+        let Self(query) = self;
+        let history = node.histories.of(node.log_of(query.shard)?)?;
+        history.require_erasures(&node.histories, query.window.start)?;
+        ListEvidence(query).serve(node, body).await
+    }
+}
+
+/// [`ListArchive`] for triage, whose alerts must not wait for a silent store.
+#[derive(Serialize, Deserialize)]
+pub struct ListEvidence(Query);
+
+impl Call for ListEvidence {
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Listing;
+
     async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Listing> {
         let Self(query) = self;
         let copy = node.shards.copy(query.shard)?;
         let history = node.histories.of(node.log_of(query.shard)?)?;
-        history.require_erasures(&node.histories, query.window.start)?;
+        history.require_replayed(&node.histories)?;
         crate::ingest::leader::settle_until(&node.ingest, query.shard, query.window.end).await?;
         copy.replica.read_barrier().await?;
         let erased_count = history.catalog().erased.len();
@@ -334,7 +350,7 @@ pub(super) async fn fetch_blocks(
     node: &Arc<ReadNode>,
     query: Query,
 ) -> Result<(Vec<Bytes>, Vec<Erasure>)> {
-    let (log, call) = (node.log_of(query.shard)?, ListArchive(query.clone()));
+    let (log, call) = (node.log_of(query.shard)?, ListEvidence(query.clone()));
     let Listing { sources, erasures, unfiled: mut blocks, .. } =
         node.call_group(log, &call, Bytes::new(), PATIENCE).await?;
     for source in sources {

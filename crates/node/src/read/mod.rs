@@ -36,6 +36,7 @@ crate::rpc::calls! {
     142 => groups::ReadRoster,
     168 => groups::ListAnnexes,
     143 => export::ListArchive,
+    167 => export::ListEvidence,
     144 => export::ReadArchive,
     166 => screen::ReadErased,
     145 => tracks::ReadTracks,

@@ -836,7 +836,6 @@ fn a_last_copy_waits_for_a_dead_store_with_what_it_may_have_missed_and_with_noth
         let node = cluster.node(1).unwrap();
         assert_eq!(timeout(seconds(10.0), tokens(&*node)).await.ok(), None);
         assert!(export(cluster).await.is_err());
-        assert_eq!(node.ingest("", story.brief.clone()).await.verdicts, [Verdict::Deferred]);
         let (mut fresh, now_ms) = (FixBatch::default(), node.now_ms());
         fresh.push(b"fresh", &Fix::new(now_ms, Point::from_degrees(50.0, 8.0))).unwrap();
         assert_eq!(node.ingest("", fresh.clone()).await.verdicts, [Verdict::Saved]);
