@@ -47,6 +47,8 @@ pub struct Server {
     pub lacks_store: AtomicBool,
     /// Whether it starts as a build that also speaks the next cluster version.
     pub is_next: AtomicBool,
+    /// Whether its node has ended since lost data was last made good.
+    pub(crate) has_ended: AtomicBool,
     /// Whether the disk has been made to fail, so that the node may stop.
     doomed: Arc<AtomicBool>,
     node: Mutex<Option<(Arc<Node>, AbortOnDropHandle<()>)>>,
@@ -173,6 +175,7 @@ impl Cluster {
             other_store: Mutex::default(),
             lacks_store: false.into(),
             is_next: false.into(),
+            has_ended: false.into(),
             node: Mutex::default(),
         };
         Self {
@@ -341,6 +344,7 @@ impl Cluster {
         let server = &self.servers[index];
         self.net.crash(&server.address);
         server.disk.power_loss();
+        server.has_ended.store(true, Relaxed);
         if let Some((node, _)) = server.node.lock().take() {
             tokio::spawn(async move { node.halt().await });
         }

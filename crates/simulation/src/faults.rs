@@ -72,10 +72,14 @@ pub async fn power_cut(cluster: &Cluster, victims: &[usize], lasting: Duration) 
 }
 
 /// Does what the runbook says to when nodes have restarted beside an emptied disk, and keep waiting.
+/// If no other has restarted, none may wait for that.
 async fn vouch_for_others(cluster: &Cluster, victims: &[usize]) {
     loop {
         sleep(seconds(30.0)).await;
         let others = (0..cluster.servers.len()).filter(|server| !victims.contains(server));
+        if !others.clone().any(|server| cluster.servers[server].has_ended.load(Relaxed)) {
+            continue;
+        }
         for node in Vec::from_iter(others.filter_map(|server| cluster.node(server))) {
             if node.health().problems.iter().any(|problem| problem.contains("trust-disk")) {
                 node.order(Order::TrustDisk).await.unwrap();
@@ -220,6 +224,7 @@ impl Nemesis<'_> {
             _ = cluster.within(patience, "the lost data is made good", Cluster::is_redundant) => {}
             () = vouch_for_others(cluster, victims), if is_emptied && !self.is_mild => {}
         }
+        cluster.servers.iter().for_each(|server| server.has_ended.store(false, Relaxed));
     }
 
     async fn hamper_disk(&mut self) {

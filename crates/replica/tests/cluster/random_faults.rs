@@ -1,7 +1,7 @@
 //! Faults drawn from a seed, under load, followed by healing and a demand for everything back.
 //!
 //! At most one disk at a time has lost data. Anything else may happen to any number of nodes.
-//! Only an emptied disk may leave the group in need of an operator.
+//! Only an emptied disk beside a restarted copy may leave the group in need of an operator.
 //! `CONVOY_SEEDS=100..2000` chooses other seeds.
 
 use std::ops::Range;
@@ -40,14 +40,18 @@ pub struct Storm {
     pub random: StdRng,
     pub voters: Vec<usize>,
     images: Vec<DiskImage>,
-    /// Whether a disk has been emptied since the last healing.
-    has_emptied: bool,
+    /// The voters at the last healing.
+    former: Vec<usize>,
+    /// The node whose disk has been emptied since then, and those that have restarted.
+    emptied: Option<usize>,
+    restarted: Vec<usize>,
 }
 
 impl Storm {
     pub fn new(cluster: Arc<Cluster>, seed: u64, voters: Vec<usize>) -> Self {
         let images = cluster.disks.iter().map(|disk| disk.image()).collect();
-        Self { cluster, random: StdRng::seed_from_u64(seed), voters, images, has_emptied: false }
+        let (random, former) = (StdRng::seed_from_u64(seed), voters.clone());
+        Self { cluster, random, voters, images, former, emptied: None, restarted: Vec::new() }
     }
 
     pub async fn passing_fault(&mut self) {
@@ -74,7 +78,8 @@ impl Storm {
         }
     }
 
-    pub async fn restart(&self, node: usize) {
+    pub async fn restart(&mut self, node: usize) {
+        self.restarted.push(node);
         let id = self.cluster.id(node);
         self.cluster.restart(node).await;
         assert_eq!(self.cluster.id(node), id, "a torn write is not damage");
@@ -96,7 +101,7 @@ impl Storm {
         let id = self.cluster.id(node);
         self.cluster.start(node).await;
         if self.cluster.id(node) != id {
-            (self.images[node], self.has_emptied) = (disk.image(), true);
+            (self.images[node], self.emptied) = (disk.image(), Some(node));
         }
     }
 
@@ -124,7 +129,7 @@ impl Storm {
 
     /// Ends every fault, and starts every node.
     pub async fn calm(&mut self) {
-        let cluster = &self.cluster;
+        let cluster = self.cluster.clone();
         cluster.net.heal();
         cluster.net.set_loss(0.0);
         cluster.net.set_delay(ms(1)..=ms(2));
@@ -146,7 +151,10 @@ impl Storm {
 
     pub async fn heal(&mut self) {
         self.calm().await;
-        if std::mem::take(&mut self.has_emptied) {
+        let former = std::mem::replace(&mut self.former, self.voters.clone());
+        let mut restarted = std::mem::take(&mut self.restarted);
+        restarted.retain(|node| former.contains(node) || self.voters.contains(node));
+        if self.emptied.take().is_some_and(|emptied| restarted.iter().any(|it| *it != emptied)) {
             self.call_the_operator().await;
         }
         let cluster = &self.cluster;
