@@ -326,6 +326,16 @@ fn open_N161_a_last_row_that_is_sent_again_after_minutes_raises_nothing() {
     assert_eq!(course(&run(&mut truck(101, rows), 3_000, true)), "A.", "N161");
 }
 
+#[test]
+#[should_panic(expected = "N161")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N161_a_row_of_a_clock_that_is_ahead_raises_nothing_if_it_is_sent_again_after_minutes() {
+    let sos = Fix { time_ms: fix_at(7_300).time_ms, ..placed(100, "sos") };
+    let found = course(&run(&mut truck(50, [(100, sos), (2_000, sos)]), 3_000, true));
+    assert!(found.starts_with("A."), "{found}");
+    assert_eq!(found, "A.", "N161");
+}
+
 /// The last is the same to the cluster as a second cut.
 #[test]
 #[should_panic(expected = "N161")]

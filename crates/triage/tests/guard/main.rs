@@ -291,6 +291,17 @@ fn stolen_asleep_with(before: Orders, seed: u64, add: impl Fn(&mut Local)) -> St
 }
 
 #[test]
+fn a_lone_fix_long_before_a_sleepers_plan_raises_nothing_else() {
+    for (seed, (east_m, owed)) in
+        (0..6).flat_map(|seed| [(0.0, "exit"), (400.0, "")].map(|it| (seed, it)))
+    {
+        let fix = Fix::new(4_000_000, place([east_m, 0.0]));
+        let add = |it: &mut Local| it.fixes.add(b"v0", [(fix, fix.time_ms)]);
+        assert_eq!(stolen_asleep_with(Orders::default(), seed, add), owed, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_lone_fix_does_not_end_the_search_for_a_sleeper() {
     let mut wrong = Vec::new();
     for (case, before) in [Orders::default(), watched(), securing_another_yard()].iter().enumerate()
