@@ -25,5 +25,6 @@ requests have lately taken, and by what its smaller size explains. If there is n
 And repeats to a cluster that refused everything kept a slow link full.
 
 **Tests.** `a_paused_node_holds_no_post_for_long_even_a_lone_one_behind_a_balancer` and `posts_cross_a_slow_link_once_though_they_come_in_bursts`, in `client/tests/links`, and `tests/known-bugs/client/fixed/F293-proxy-without-websocket.py`.
+The first was seen to fail without the fix: a row waits for 10 s. The second guards against needless repeats, and passes either way.
 
 **Cost.** POSTs that wait for an election may be sent twice. A balancer can give each repeat to the paused node again, at about 0.5 s a time, and no sender can prevent that.

@@ -11,7 +11,7 @@ State: fixed
 **Fix** (`bridge/src/kafka/backlog.rs`). If that record lies behind the reader, and the reader is amid old ones, it skips towards the partition's end. [N391](N391-fast-tracker-stops-the-skip.md) has the present rule.
 The bridge asks the cluster for its lateness.
 
-**Test.** `a_record_from_a_fast_clock_does_not_stop_the_skip_past_a_backlog`. No test has another lateness.
+**Test.** `a_record_from_a_fast_clock_does_not_stop_the_skip_past_a_backlog`. It was seen to fail without the fix: nothing is skipped. No test has another lateness.
 
 **Cost.** One small request every 5 s.
 

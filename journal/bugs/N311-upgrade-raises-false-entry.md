@@ -8,7 +8,7 @@ State: open. Its fix caused [N356](N356-upgrade-loses-an-entry.md), and was undo
 
 **Cause.** 0.6.0 saved nothing of a zone that had been left, and the new rule found the crossing in fixes that it had judged.
 
-**Fix.** No crossing counts that lies in a slice which 0.6.0 took.
+**The fix that was undone.** No crossing counted that lay in a slice which 0.6.0 took.
 
 **Test.** `open_n311_*`, in `triage/tests/guard`. It was seen to fail.
 

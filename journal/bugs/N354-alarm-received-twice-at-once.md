@@ -11,7 +11,7 @@ by `received`, and then by block. Of two copies that agree in both, neither was 
 
 **Fix** (`history/src/late.rs`). The sieve takes such copies once. The sender is unchanged, since any sender may repeat a request.
 
-**Test.** `of_an_alarms_copies_that_were_received_together_one_passes_the_sieve`, in the same file.
+**Test.** `of_an_alarms_copies_that_were_received_together_one_passes_the_sieve`, in the same file. It was seen to fail without the fix.
 
 **Cost.** None.
 

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** They are decoded. An ID or time too large to be exact is refused, as with wider floats. So is any latitude or longitude, which may be kilometres off.
 
-**Test.** `decimals_and_16_bit_floats_are_read_as_the_numbers_that_they_are`, in `formats/tests/formats/parquet_types.rs`.
+**Test.** `decimals_and_16_bit_floats_are_read_as_the_numbers_that_they_are`, in `formats/tests/formats/parquet_types.rs`. It was seen to fail without the fix: the speed is unknown.

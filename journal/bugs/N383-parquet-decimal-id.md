@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A decimal of any width is spelled in its shortest form, `120`, as a float is.
 
-**Test.** `decimals_and_16_bit_floats_are_read_as_the_numbers_that_they_are`, in `formats/tests/formats/parquet_types.rs`.
+**Test.** `decimals_and_16_bit_floats_are_read_as_the_numbers_that_they_are`, in `formats/tests/formats/parquet_types.rs`. It was seen to fail without the fix: the ID is `12000e-2`.
 
 **Cost.** Such a vehicle has another ID than 0.6.0 gave it.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** The command fails and says why, if the slice could be the Unix seconds of this century, and is half as large again as the latest. A cursor that is somewhat ahead still works, and the API is unchanged.
 
-**Test.** `unix_seconds_are_not_taken_for_a_slice`, in `cli/tests/alerts.rs`.
+**Test.** `unix_seconds_are_not_taken_for_a_slice`, in `cli/tests/alerts.rs`. It was seen to fail without the fix.

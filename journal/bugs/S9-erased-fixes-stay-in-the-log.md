@@ -12,6 +12,7 @@ State: fixed
 The next such sweep copies forward what lives in them, and the third deletes them. So the log need not know of erasures, and expired fixes go too.
 
 **Tests.** `dead_entries_leave_the_disk_within_an_hour_however_little_is_written` and `a_power_cut_in_a_sweep_loses_nothing_synced`.
+The first was seen to fail without sweeps. The second guards the sweep itself, and passes either way.
 
 **Cost.** A busy node writes a few segments into new files every 20 minutes, which makes their fsyncs slower. That was not measured.
 Status stops saying `erasing` before the log is clean. A restart begins the count anew.
