@@ -807,26 +807,43 @@ fn a_token_that_a_drill_has_revoked_stays_revoked_in_the_next_restore_on_its_mac
 }
 
 /// The last copy has missed an erasure and a revocation, which only the store has.
+async fn story_of_a_last_copy() -> Story {
+    let story = Story::new(1).await;
+    let cluster = &story.original;
+    issue(&*cluster.node(0).unwrap(), &[1, 2], None).await;
+    sleep(seconds(5.0)).await;
+    cluster.crash(0);
+    sleep(seconds(5.0)).await;
+    cluster.node(1).unwrap().order(Order::Erase { vehicle: "brief".into() }).await.unwrap();
+    revoke(&*cluster.node(1).unwrap(), 1).await;
+    (1..3).for_each(|server| cluster.crash(server));
+    (1..3).for_each(|server| cluster.servers[server].disk.wipe());
+    story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6));
+    for server in 0..3 {
+        cluster.start(server).await;
+    }
+    sleep(seconds(5.0)).await;
+    order(cluster, Order::TrustDisk).await.unwrap();
+    cluster.until("there are three copies", Cluster::is_redundant).await;
+    story
+}
+
+#[test]
+#[should_panic(expected = "N254")]
+fn open_n254_an_erased_fix_that_is_sent_again_while_a_last_copy_waits_is_not_kept() {
+    let verdicts = run_all(0..1, async |_| {
+        let story = story_of_a_last_copy().await;
+        sleep(seconds(60.0)).await;
+        story.original.node(1).unwrap().ingest("", story.brief.clone()).await.verdicts
+    });
+    assert_ne!(verdicts[0], [Verdict::Kept], "N254");
+}
+
 #[test]
 fn a_last_copy_waits_for_a_dead_store_with_what_it_may_have_missed_and_with_nothing_else() {
     run_all(0..2, async |seed| {
-        let story = Story::new(1).await;
+        let story = story_of_a_last_copy().await;
         let cluster = &story.original;
-        issue(&*cluster.node(0).unwrap(), &[1, 2], None).await;
-        sleep(seconds(5.0)).await;
-        cluster.crash(0);
-        sleep(seconds(5.0)).await;
-        cluster.node(1).unwrap().order(Order::Erase { vehicle: "brief".into() }).await.unwrap();
-        revoke(&*cluster.node(1).unwrap(), 1).await;
-        (1..3).for_each(|server| cluster.crash(server));
-        (1..3).for_each(|server| cluster.servers[server].disk.wipe());
-        story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6));
-        for server in 0..3 {
-            cluster.start(server).await;
-        }
-        sleep(seconds(5.0)).await;
-        order(cluster, Order::TrustDisk).await.unwrap();
-        cluster.until("there are three copies", Cluster::is_redundant).await;
         // The wait outlasts the copy that began it.
         cluster.crash(0);
         sleep(seconds(30.0)).await;
