@@ -128,3 +128,45 @@ No scenario of `convoy-faults` changed. The scripts that moved from `open` to `f
 | N128 | the rest is impossible | Sound for repeating the erasure. A warning at every such restore is possible |
 | S6 | impossible | Sound, given the API of 0.6.0 |
 | G11 | impossible | Shown only where one member leaves. The argument does not cover a group whose members all scatter |
+
+## From `64912dd9` to `b8f3b736`
+
+A model that wrote none of these changes read the changes to existing tests and checks, and the new expected failures. No scenario of `convoy-faults` changed, nor any release's folder.
+The rows that say "mended" or "restored" are its own changes, which nobody else has checked.
+
+### Weaker
+
+| test | change | verdict |
+|---|---|---|
+| `a_press_of_a_clock_that_is_ahead_*` | the repeat comes within two minutes, not after 1,900 s | **Reversed** by N347's fix. Mended: the old input is an `open_N161_*` |
+| `a_last_copy_waits_for_a_dead_store_*` | no longer sends the erased fix again | **Weaker,** since N426 undid that wait. Mended: it is `open_n254_*` |
+| `a_lone_fix_does_not_end_the_search_*` | more cases, but `dark` is ignored in all | Weaker for the old case. Mended: that is back beside it |
+| `a_record_from_a_fast_clock_*` | 10,000 timely records follow the backlog, where none did | **Another workload,** the only one for which N391's rule is exact. With fewer, up to one poll of old records comes first; `open_n391_*` has more |
+| script of N318 | `alerts.voided` counts as an end | **Weaker** for a receiver that follows 0.6.0's manual. That is a known issue, with no expected failure |
+| `a_zone_that_was_left_just_before_the_upgrade_*` | is `open_n311_*` | The same input. The bug is open again |
+
+### The others
+
+| test | change | verdict |
+|---|---|---|
+| `check-upgrade`, the count | sums `late` only on a sender's summary line, and leaves out the guarded truck | Right. The line of reasons repeats the 1,510 late fixes: 111,838,318 + 1,510 + the truck's 4 are exactly the 111,839,832 stored. The truck's rows could have hidden a loss |
+| the rest of it | a guard's alert must outlast the upgrade | Stricter |
+| `an_alert_that_was_told_*` | also with an open alert; still open at 690 s, was 600 | Stricter |
+| `a_restore_warns_of_a_token_*` (new) | requires the revocation, not a warning | Stricter |
+| expected failures of N254, N256, N343, N344, N347 | are plain tests | As strict or stricter |
+| K31's and N95's tests; `offsets.rs`; cli `alerts.rs`, `alarms.rs`; the routes' world | names, signatures and shared code | As strict |
+
+### Chance
+
+Each of 25 new or moved scripts gave its verdict two or three times on a loaded machine, once with three at a time on two cores. Those in `open` showed their bug's own symptom.
+The 11 new simulations of nodes, among them `open_t10_*`, `open_k25_*` and `open_n200_*`, passed 21 runs of 21. CI does not seed `select!`, so they vary from run to run.
+
+### X3, X5, and three labels of [0.6.0's rows](rows-of-0.6.0.md)
+
+| row | verdict |
+|---|---|
+| X5 | Restored: the simulations' operator comes only if another node has restarted. 800 seeds of `random_faults` and 200 of `crowded_faults` passed, and 999 of 1,000 of the nodes' simulation. Seed 887 fails without this change too, and is [a lead](bugs/leads-after-the-first-fixes.md) |
+| X3 | Still in part. K25 now has an expected failure. F50's script stays out of CI: it is not known to pass reliably, and its load would disturb the steps that are judged by time. It has no expected failure, since it passed its last run |
+| L13 | Not a bug. The brief's promise begins with ingest's answer, the spool is synced, and 0.6.0's manual says that it needs a volume |
+| W18 | Not a bug. `verify` fails or names what it skips, and the manual states both that and the checkpoint |
+| H7 | Impossible, not "not a bug": the brief's 10 s are broken, but no timely answer could equal the reference |

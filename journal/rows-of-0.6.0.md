@@ -3,8 +3,8 @@
 A review of release 0.6.0 (`2c4ad47c`) listed the faults, leads and weak tests that its journal and manual admitted. This page gives the state of each now.
 A model that wrote none of the fixes drew it up by reading. One that wrote some has brought it up to date from the fixers' reports, without running their cases again.
 
-Of 98 faults and leads, 23 are fixed, 10 cannot be, 15 are no bugs, 12 are unconfirmed leads, and **38 are open**.
-Of the open ones, 36 have an expected failure in CI, some for only a part. T10 has since got one too. T6 has none.
+Of 98 faults and leads, 23 are fixed, 11 cannot be, 14 are no bugs, 12 are unconfirmed leads, and **38 are open**.
+Of the open ones, 36 have an expected failure in CI, some for only a part. T10 and T6 have since got one too.
 
 - A row is **open** while any part of it is, and also if nobody has shown why that part cannot be fixed.
 - **Impossible** needs two cases with the same input that demand different answers.
@@ -78,7 +78,7 @@ Of the open ones, 36 have an expected failure in CI, some for only a part. T10 h
 | H4 | impossible | The model [forks](one-history.md#pairs) if any majority may lift a pair. | | |
 | H5 | impossible | The three disks are [those of F8](one-history.md#an-empty-disk-never-counts), in which going on loses saved fixes. | | |
 | H6 | not a bug | The wait is promised, and needed, since [nothing shows the time](measured-time.md). A real time service is untried. | | |
-| H7 | not a bug | It takes two failed machines. Alerts must wait for every shard, to equal the reference. Healthy shards then push back with `retry` once their memory is full, as promised, and lose nothing. | | |
+| H7 | impossible | It takes two failed machines, but the brief's 10 s make no exception. The survivor cannot tell whether the other two have saved a convoy's fixes, so alerts must wait, to equal the reference. Healthy shards then push back with `retry` once their memory is full, as promised, and lose nothing. | | |
 | H8 | [fixed](bugs/F302-follower-uses-up-the-ballast.md) | A node whose disk alone is nearly full withdraws its copies, and stays up. | | |
 | H9 | lead | The peak was [89 MiB past `memory`](reservation.md), where 256 are allowed. The route model reserves nothing, but no run has shown it to take a node further. | | |
 | H10 | [fixed](bugs/K45-busy-nodes-suspect-each-other.md) | A handshake may take the 5 s that its other side allows. | | |
@@ -110,7 +110,7 @@ Of the open ones, 36 have an expected failure in CI, some for only a part. T10 h
 | T3 | open | A backlog [makes timely fixes `late`](bugs/K22-backlog-makes-fixes-late.md). | yes | `open_k22_*` |
 | T4 | [fixed](bugs/F293-sender-behind-a-balancer.md) | Rows are sent again once later batches have overtaken them. | | |
 | T5 | open | A large token [shares a flood's refusals](reservation.md) if it is alone on the third gateway. After a failover it no longer does. | yes | none |
-| T6 | open | A slice of a million events [is late](bugs/K25-large-slice-is-late.md). | yes | a script outside CI: the simulation charges no CPU time |
+| T6 | open | A slice of a million events [is late](bugs/K25-large-slice-is-late.md). | yes | `open_k25_*`, for the transfer |
 | T7 | lead | The fix [held in its one run](bugs/K26-many-nodes-on-few-machines.md) at 990 nodes, which left out the cut-off machine of the worst run. | yes |  |
 | T8 | not a bug | A shard that [gives a range away](moving-ranges.md) holds its fixes for up to 1.8 s, and an alert took 4.9 s. The promises are 3 s and 10 s. | | |
 | T9 | open | The upgrade from 0.3.0 [converts the model](bugs/K31-upgrade-converts-the-model.md) before it starts. | yes | `routes/conversion.rs` |
@@ -148,10 +148,10 @@ Each is compared with its form in 0.5.0 (`0e65cc6`), or in the commit that is na
 |---|---|---|---|
 | X1 | `burst`, `overload`, `swamped` | As strict as in 0.5.0, with a gap | CI judges no scenario with pinned cores by time. It must run these with `--timed`, as expected failures while F221 is open. |
 | X2 | scenarios with two faults; `full-load` | As strict, with a gap | The timed promises allow one fault. CI still has nothing at the brief's load. |
-| X3 | CI's open bugs | Restored in part | CI runs `open/`, and fails on a pass or a crash. K22 and K27 now have tests in Rust. The four scripts in `stress/` need the machine to themselves, and are still left out, so nothing in CI shows K25, or measures F50's real memory. |
+| X3 | CI's open bugs | Restored in part | CI runs `open/`, and fails on a pass or a crash. K22, K25 and K27 have expected failures in Rust. The four scripts in `stress/` need the machine to themselves, and are still left out, so nothing in CI measures F50's real memory. |
 | X4 | `releases.rs` | Restored in part | 0.6.0 has its folder. The check of routes still compares five slices in which nothing drives. It needs a trip. |
 | X5 | `disks`, `losses`, `stories`, `clocks`, `timelines` | As strict | They give `trust-disk` where restarts meet an empty disk, as F8 demands. |
-| | `random_faults`, `crowded_faults`, `lose_data` | **Weaker** | A single fault gets no operator. Amid overlapping ones, a node that asks for `trust-disk` 30 s after an emptied disk gets it. That must happen only if another copy has restarted. |
+| | `random_faults`, `crowded_faults`, `lose_data` | Restored | They give `trust-disk` only where an emptied disk meets another node's restart, as the guarantees allow. |
 | X6 | `Roster::apply` | Restored | The tests assert that each event follows, and the product logs one that does not. |
 | X7 | the halts of 80 s and 110 s; the light of 110 s | Restored | They are the expected failures `open_w9_*`. |
 | | the latecomer; the halt beside a small depot | As exact, but reversed | Other tests [demand an alert for the same fixes](triage-as-a-function.md#tests-of-050-that-contradict-each-other). |
