@@ -174,8 +174,12 @@ fn the_folder_of_every_release_opens_whole() {
         }
         let charter = status(&ConnectArgs::of_urls([&node.url])).charter;
         let rise = charter.versions.last().unwrap().from_slice;
-        assert!(rise > charter.first_slice + FOUNDING_SLICES, "the version did not rise");
-        node.check_routes();
+        let has_risen = rise > charter.first_slice + FOUNDING_SLICES;
+        assert_eq!(has_risen, !release.ends_with(env!("CARGO_PKG_VERSION")), "the version's rise");
+        // Otherwise `settle` has checked its routes from the start.
+        if has_risen {
+            node.check_routes();
+        }
         if let Ok(token) = fs::read_to_string(release.join("tenant-token")) {
             for (name, found) in node.newer_contents() {
                 assert_eq!(found, fs::read_to_string(release.join(name)).unwrap(), "{name}");
