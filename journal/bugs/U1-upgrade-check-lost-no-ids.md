@@ -8,4 +8,4 @@ State: fixed. It was a fault of the check.
 
 **Fix.** It picks them by `slice_end`. CI runs it from 0.6.0 with 2,000 vehicles, as `AT_ONCE=1 scripts/check-upgrade`.
 
-**Not done.** It has not been run at 2 million vehicles, and it opens no guard alerts.
+It also keeps a guard's alert open through the stop, and [has been run at 2 million vehicles](../loaded-upgrade.md).
