@@ -13,3 +13,5 @@ State: fixed
 **Test.** `decimals_and_16_bit_floats_are_read_as_the_numbers_that_they_are`, in `formats/tests/formats/parquet_types.rs`. It was seen to fail without the fix: the ID is `12000e-2`.
 
 **Cost.** Such a vehicle has another ID than 0.6.0 gave it.
+
+**A second try.** Another tester found that DECIMAL(76,38) over 1.7 overflowed 128 bits, and was read as raw bytes. Decimals are now spelled by `num-bigint`, which `parquet` already uses, and the test has that case.

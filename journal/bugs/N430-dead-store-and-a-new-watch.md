@@ -15,5 +15,5 @@ No such question is asked for the next 30 s, so that the waits do not add up. A 
 
 **Test.** `tests/known-bugs/cluster/fixed/N430-dead-store-and-a-new-watch.py`, which was seen to fail. It covers the last fixes; the other questions share its path, and have no test of their own.
 
-**Cost.** The alerts that depend on those answers wait for the store, or until the hour in question has passed. A truck that was last heard over an hour before that gets no `dark`. `verify --triage` does not know that a question was put off.
+**Cost.** The alerts that depend on those answers wait for the store, or until the hour in question has passed. Some are [missed](N433-dead-store-loses-an-exit.md). `verify --triage` does not know that a question was put off.
 By reading, a first day's gathering still waits if its founders' approach is in the store: some of those are asked for only once.

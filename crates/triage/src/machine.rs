@@ -395,6 +395,13 @@ impl Turn {
         matches!(self.stage, Stage::Inquiry(_) | Stage::LastFixes) && !self.is_dispensable()
     }
 
+    /// The part of a question from an instant on, if that is of use when the whole is given up.
+    pub fn part_from(&self, from_ms: Millis) -> Option<Ask> {
+        let times_ms = from_ms.max(self.ask.times_ms.start)..self.ask.times_ms.end;
+        (matches!(self.stage, Stage::LastFixes) && !times_ms.is_empty())
+            .then(|| Ask { times_ms, ..self.ask.clone() })
+    }
+
     pub fn answer(mut self: Box<Self>, evidence: Evidence, earlier: Earlier) -> Step {
         let is_put_off = evidence.is_given_up && self.can_be_put_off();
         let Self { state, round, stage, ask } = &mut *self;
@@ -433,10 +440,6 @@ impl Turn {
                 (Stage::Approaches, first_day::ask_for_approaches(round))
             }
             Stage::Inquiry(_) if is_put_off => state.inquire(round),
-            Stage::LastFixes if is_put_off => {
-                state.put_off_last_fixes(round);
-                (Stage::Speeds, state.ask_for_speeds(round))
-            }
             Stage::Approaches => {
                 state.weigh_approaches(round, &evidence.tracks);
                 state.inquire(round)

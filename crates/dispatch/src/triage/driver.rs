@@ -282,18 +282,36 @@ impl Driver {
                 Step::Asks(next) => turn = next,
                 Step::Done(machine, entries) => return Ok((*machine, entries)),
             }
-            let (dispatch, from_ms) = (self.dispatch.clone(), turn.ask().times_ms.start);
-            let read = self.evidence(turn.ask());
-            let found = if turn.is_dispensable() {
-                timeout(store_reads::WAIT, read).await.ok().and_then(Result::ok)
-            } else if turn.can_be_put_off() {
-                dispatch.store_reads.unless_failing(&*dispatch.service, from_ms, read).await?
-            } else {
-                Some(read.await?)
-            };
-            evidence =
-                found.unwrap_or_else(|| Evidence { is_given_up: true, ..turn.ask().nothing() });
+            evidence = self.evidence_for(&turn).await?;
         }
+    }
+
+    /// Answers one of a slice's later questions, which may reach far back.
+    async fn evidence_for(&mut self, turn: &Turn) -> Result<Evidence> {
+        let (dispatch, ask) = (self.dispatch.clone(), turn.ask());
+        let service = &*dispatch.service;
+        let found = if turn.is_dispensable() {
+            self.if_quick(ask).await
+        } else if turn.can_be_put_off() {
+            let read = self.evidence(ask);
+            dispatch.store_reads.unless_failing(service, ask.times_ms.start, read).await?
+        } else {
+            Some(self.evidence(ask).await?)
+        };
+        if let Some(found) = found {
+            return Ok(found);
+        }
+        let on_disks =
+            service.history_local_ms().and_then(|it| turn.part_from(service.now_ms() - it));
+        let part = match on_disks {
+            Some(ask) => self.if_quick(&ask).await,
+            None => None,
+        };
+        Ok(Evidence { is_given_up: true, ..part.unwrap_or_else(|| ask.nothing()) })
+    }
+
+    async fn if_quick(&mut self, ask: &Ask) -> Option<Evidence> {
+        timeout(store_reads::WAIT, self.evidence(ask)).await.ok()?.ok()
     }
 
     async fn evidence(&mut self, ask: &Ask) -> Result<Evidence> {

@@ -42,7 +42,7 @@ impl Layout {
         }
         let (mut rest, mut record) = (text, Record::new());
         let mut best: Option<Self> = None;
-        'lines: for _ in 0..TITLE_LINES_MAX {
+        'lines: for _ in 0..=TITLE_LINES_MAX {
             for delimiter in DELIMITERS {
                 let mut after = rest;
                 if !record::take(&mut after, delimiter, None, &mut record) {
@@ -182,7 +182,7 @@ impl Layout {
         // Failing that, it gives the width and looks like a row, gives only the width, or saves an alarm.
         let (mut by_look, mut by_width, mut by_alarm) = (None, None, None);
         let (mut rest, mut record) = (text, Record::new());
-        for _ in 0..TITLE_LINES_MAX {
+        for _ in 0..=TITLE_LINES_MAX {
             for delimiter in DELIMITERS {
                 let mut after = rest;
                 let has_width = record::take(&mut after, delimiter, None, &mut record)

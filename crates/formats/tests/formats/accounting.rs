@@ -102,6 +102,12 @@ fn rows_above_the_header_are_refused_and_titles_are_not() {
 }
 
 #[test]
+fn fifty_lines_of_titles_may_precede_the_header() {
+    let text = format!("{}{HEADER}\n{}\n", "Fleet 7\n".repeat(50), line(0, ""));
+    assert_eq!(counts(BodyFormat::Csv, &text), [Ok((1, 0)), Ok((1, 0))]);
+}
+
+#[test]
 fn rows_between_stray_quotes_are_counted_whatever_their_width() {
     let [a, b] = [0, 1].map(|at| line(at, "\""));
     let text = format!("{HEADER},more\n{a}\n{b},\n{},\n", line(2, ""));

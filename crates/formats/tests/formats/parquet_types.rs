@@ -86,11 +86,14 @@ fn decimals_and_16_bit_floats_are_read_as_the_numbers_that_they_are() {
     };
     let lat = ("DECIMAL(2,1)", &[15_u8][..]);
     let fix = Fix::new(NOON_MS, Point { lat_e7: 15_000_000, lon_e7: -500 });
+    let mut widest = (num_bigint::BigInt::from(10).pow(38) * 120_u8).to_signed_bytes_be();
+    widest.splice(..0, vec![0; 32 - widest.len()]);
     let wide = [[0; 16], 1_200_000_000_000_i128.to_be_bytes()].concat();
     for (id, name) in [
         (("DECIMAL(9,2)", &12_000_i32.to_be_bytes()[..]), "120"),
         (("DECIMAL(9,2)", &12_050_i32.to_be_bytes()), "120.5"),
         (("DECIMAL(76,10)", &wide), "120"),
+        (("DECIMAL(76,38)", &widest), "120"),
         (("FLOAT16", &half(120.0)), "120"),
     ] {
         let row = read_with(id, lat).unwrap();

@@ -34,10 +34,16 @@ impl Detours {
     ) -> Option<Finding> {
         let (slice, mut first) = (scene.round.slice, None);
         let findings = [false, true].map(|of_tenant| scene.corridor(of_tenant));
+        // Near its edge, a corridor is neither kept nor broken.
+        let is_inside = |side| {
+            let holds = |fix: &Fix| scene.corridors(side == 1).any(|it| it.holds(fix.point, 1.0));
+            scene.track.last().is_some_and(holds)
+        };
         // A plan changes sides when the service takes it over, or once the author of an old one is known.
         for [from, to] in [[0, 1], [1, 0]] {
             if self.0[to].is_none()
                 && !matches!(findings[to], Some(Kept))
+                && !is_inside(to)
                 && scene.corridors(from == 1).next().is_none()
             {
                 self.0.swap(from, to);

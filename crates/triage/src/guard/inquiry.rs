@@ -103,16 +103,10 @@ impl State {
         Ask { slice: round.slice, times_ms, vehicles, with_kept: true, ..Ask::default() }
     }
 
-    /// Keeps the unheard vehicles due, since their past could not be read.
-    pub fn put_off_last_fixes(&mut self, round: &Round) {
-        for (_, vehicle) in &round.patrol.unheard {
-            let since = self.guards.edit(vehicle).and_then(|it| it.unheard_since.as_mut());
-            since.into_iter().for_each(|it| *it = round.slice);
-        }
-    }
-
+    /// If the hour's read was given up, those with too few fixes in its later part stay due.
     pub fn take_last_fixes(&mut self, ask: &Ask, evidence: &Evidence) {
-        for vehicle in &ask.vehicles {
+        let is_known = |it: &&Vehicle| evidence.tracks.get(*it).is_some_and(|it| it.len() > 1);
+        for vehicle in ask.vehicles.iter().filter(|it| !evidence.is_given_up || is_known(it)) {
             if let Some(fix) = evidence.kept.get(vehicle).and_then(|it| it.last()) {
                 self.note_kept(vehicle, *fix);
             }

@@ -57,6 +57,17 @@ fn a_corridors_alert_goes_on_when_its_plan_changes_sides() {
     }
 }
 
+#[test]
+fn a_deleted_corridors_alert_ends_though_the_truck_is_near_the_edge_of_another() {
+    let along = |line: [[f64; 2]; 2]| {
+        planned(&[], |it| it.corridor = Some(Corridor::new(&line.map(place), 400)))
+    };
+    let service = along([[-1_000.0, 185.0], [8_000.0, 185.0]]);
+    let tenants_plan = along([[0.0, 0.0], [900.0, 0.0]]).plan;
+    let both = Orders { tenants_plan, ..service.clone() };
+    Story::new(600, motorway(), both).then(200, service).gives("corridor /corridor corridor");
+}
+
 /// The truck is in it from 100 to 120 s.
 const PORT: [i32; 4] = [2_200, -5_000, 2_640, 5_000];
 

@@ -215,9 +215,9 @@ impl Cells {
             (Cell::Float(value), _) => write!(out, "{value}"),
             (Cell::Double(value), _) => write!(out, "{value}"),
             (Cell::Bytes(bytes), Meaning::Decimal { scale })
-                if let Some(value) = integer(bytes.data()) =>
+                if bytes.len() <= DECIMAL_BYTES_MAX =>
             {
-                write_decimal(value, scale, out)
+                write_decimal(num_bigint::BigInt::from_signed_bytes_be(bytes.data()), scale, out)
             }
             (Cell::Bytes(bytes), Meaning::Uuid) => {
                 (0..).zip(bytes.data()).try_for_each(|(at, byte)| {
@@ -225,9 +225,7 @@ impl Cells {
                 })
             }
             (Cell::Bytes(bytes), _) => out.write_all(bytes.data()),
-            (&Cell::Integer(value), Meaning::Decimal { scale }) => {
-                write_decimal(value.into(), scale, out)
-            }
+            (&Cell::Integer(value), Meaning::Decimal { scale }) => write_decimal(value, scale, out),
             (&Cell::Integer(value), Meaning::Unsigned { bits }) => {
                 write!(out, "{}", value as u64 & u64::MAX >> (64 - bits))
             }
@@ -253,23 +251,18 @@ impl Cells {
     }
 }
 
-/// Big-endian two's complement, of any width.
-fn integer(bytes: &[u8]) -> Option<i128> {
-    let sign = bytes.first().map_or(0, |&byte| i128::from(byte as i8 >> 7));
-    bytes.iter().try_fold(sign, |value, &byte| Some(value.checked_mul(256)? | i128::from(byte)))
-}
+/// Twice the width of DECIMAL(76). Spelling takes time that grows with the square of the width.
+const DECIMAL_BYTES_MAX: usize = 64;
 
 /// In its shortest form, like a float, so that an ID is the same whatever its column's type.
-fn write_decimal(mut value: i128, scale: i32, out: &mut Vec<u8>) -> std::io::Result<()> {
-    let Ok(mut places) = u8::try_from(scale).map(usize::from) else {
+fn write_decimal(value: impl ToString, scale: i32, out: &mut Vec<u8>) -> std::io::Result<()> {
+    let value = value.to_string();
+    let Ok(places) = u8::try_from(scale).map(usize::from) else {
         return write!(out, "{value}e-{scale}");
     };
-    while places > 0 && value % 10 == 0 {
-        (value, places) = (value / 10, places - 1);
-    }
-    write!(out, "{}{:02$}", if value < 0 { "-" } else { "" }, value.unsigned_abs(), places + 1)?;
-    if places > 0 {
-        out.insert(out.len() - places, b'.');
-    }
-    Ok(())
+    let (sign, digits) = value.split_at(value.starts_with('-').into());
+    let digits = format!("{digits:0>0$}", places + 1);
+    let (whole, part) = digits.split_at(digits.len() - places);
+    let part = part.trim_end_matches('0');
+    write!(out, "{sign}{whole}{}{part}", if part.is_empty() { "" } else { "." })
 }
