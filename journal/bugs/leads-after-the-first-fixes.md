@@ -17,3 +17,5 @@ State: open. None has been reproduced, unless it says so.
 - After K45's fix, at a load of about 140, `twelve-nodes` did not recover in 90 s, and `routes` stalled ingest for 3.7 s at a power loss. On three cores, builds from before and after that fix passed `twelve-nodes` alike. The slack, which lengthens a failover on a late cluster, may explain the stall.
 - Reproduced in the simulation only, in 5 of 30 runs of `SIM_SEEDS=887..888 promises_hold_under_random_faults`: a shard stays without a leader for minutes after the faults, and in the end no node asks for `trust-disk`. In the run that was traced, it had been handed over during a change of voters, all nodes lost power, and the heir's disk was then damaged. The cause is unknown. The other seeds below 1,000 passed once each. A lone seed also fails with `too few warnings`, which means nothing.
 - Reproduced by N432's script, in about one run of four: a file of alerts is deleted on every copy and marked as lost, and every node still serves its events after restarts, where the other runs get 409. Their source is unknown. The script then sets its scene anew.
+- By reading, in the last fixes: `verify` fails if two restarts of the groups share a page of the feed, or in the slice between their ends and starts (N256). A tracker's query over 8 KiB, or body over 1 MiB, loses its alarm without `alarm_lost`. An old SOS whose only time is in another object than its position is dated now (N421). A zone that is redrawn in an outage judges every slice that was held up (N404). A Kafka alarm that was dated anew may count twice if it is sent again with its zone.
+- Seen by testers, without a script: after the clocks step back, later rows are dated into a window that an export gave as final (11 times; see N395). A node that has just started with a fast clock misdates an SOS without a time. A dead letter for a day-old SOS without a zone does not say that its alarm was lost.
