@@ -13,3 +13,4 @@ State: fixed
 **Test.** `an_old_alarm_whose_time_is_beside_its_nested_position_*`, in `formats/tests/formats/keys.rs`, was seen to fail without the fix. The script that first showed it passes with it.
 
 **Cost.** That of N301, for nested positions. An old row whose only time is in another object, such as `meta.time`, is still dated now.
+So is one that has any current time too, such as `meta.exported_at`. A tester found that such a row got `alarm_lost` before this fix. It stays: a live SOS with an old date beside it looks the same.

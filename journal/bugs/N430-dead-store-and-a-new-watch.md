@@ -17,3 +17,4 @@ No such question is asked for the next 30 s, so that the waits do not add up. A 
 
 **Cost.** The alerts that depend on those answers wait for the store, or until the hour in question has passed. Some are [missed](N433-dead-store-loses-an-exit.md). `verify --triage` does not know that a question was put off.
 By reading, a first day's gathering still waits if its founders' approach is in the store: some of those are asked for only once.
+With a store that hangs, a watched truck that never reports holds triage for 5 s in every 35, for an hour. A `tail` that ends during the outage is probably lost too; nobody has run that.

@@ -2,7 +2,7 @@
 
 State: fixed. It came with the fix of N411.
 
-**Found by** an independent tester (a model), with a script on a cluster.
+**Found by** an independent tester (a model), by reading. The test below confirmed it; no cluster was seen to fail.
 
 **How it showed.** A truck left its tenant's corridor while it drove near the edge of the service's. The tenant deleted its plan, and the alert stayed open. Leaving the service's corridor then raised nothing.
 

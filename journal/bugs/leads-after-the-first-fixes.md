@@ -20,3 +20,4 @@ State: open. None has been reproduced, unless it says so.
 - By reading, in the last fixes: `verify` fails if two restarts of the groups share a page of the feed, or in the slice between their ends and starts (N256). A tracker's query over 8 KiB, or body over 1 MiB, loses its alarm without `alarm_lost`. An old SOS whose only time is in another object than its position is dated now (N421). A zone that is redrawn in an outage judges every slice that was held up (N404). A Kafka alarm that was dated anew may count twice if it is sent again with its zone.
 - Seen by testers, without a script: after the clocks step back, later rows are dated into a window that an export gave as final (11 times; see N395). A node that has just started with a fast clock misdates an SOS without a time. A dead letter for a day-old SOS without a zone does not say that its alarm was lost.
 - At a load of about 200 on 32 cores, the scenario `burst` broke `Answered` once: the answers to 28,000 rows ended before their bodies did. No position was lost. The runner was 6.6 s behind, and a node that needs room drops a client that has read nothing for 1 s, which would explain it. That was not confirmed.
+- Seen by a tester, without a script: on a restored cluster, `take-over --without-lease` ends the wait but exits with 1. With a store that hangs, `status --wait` succeeds while issued tokens get 503. A lone CSV row can lose its SOS if its commas match the count of `columns` (N393).
