@@ -171,3 +171,5 @@ The 11 new simulations of nodes, among them `open_t10_*`, `open_k25_*` and `open
 | L13 | Not a bug. The brief's promise begins with ingest's answer, the spool is synced, and 0.6.0's manual says that it needs a volume |
 | W18 | Not a bug. `verify` fails or names what it skips, and the manual states both that and the checkpoint |
 | H7 | Impossible, not "not a bug": the brief's 10 s are broken, but no timely answer could equal the reference |
+
+The change to N432's script and X5's were then read by a model that wrote neither. N432's verdict is the same, and only a scene that was not set is tried again. X5 calls the operator in fewer cases, so it is stricter.

@@ -21,3 +21,4 @@ State: open. None has been reproduced, unless it says so.
 - Seen by testers, without a script: after the clocks step back, later rows are dated into a window that an export gave as final (11 times; see N395). A node that has just started with a fast clock misdates an SOS without a time. A dead letter for a day-old SOS without a zone does not say that its alarm was lost.
 - At a load of about 200 on 32 cores, the scenario `burst` broke `Answered` once: the answers to 28,000 rows ended before their bodies did. No position was lost. The runner was 6.6 s behind, and a node that needs room drops a client that has read nothing for 1 s, which would explain it. That was not confirmed.
 - Seen by a tester, without a script: on a restored cluster, `take-over --without-lease` ends the wait but exits with 1. With a store that hangs, `status --wait` succeeds while issued tokens get 503. A lone CSV row can lose its SOS if its commas match the count of `columns` (N393).
+- Seen in the last check of the promises: in a flood of millions of alarms, a watched truck's SOS took up to 9 s, and 17 s on crowded cores. Beside a clock that was an hour ahead, three rows that were sent 8 ms after the close were saved.
