@@ -145,6 +145,8 @@ found it, its cause, the fix and what that cost.
 | [final-check](final-check.md) | Each promise of release 0.4.0, checked at the full load while machines failed. |
 | [final-check-0.5.0](final-check-0.5.0.md) | The last checks of release 0.5.0, and the leads that are left. |
 | [promises-0.6.0](promises-0.6.0.md) | The promises of release 0.6.0, checked against a record while zones failed and shards moved. |
+| [promises-0.6.1](promises-0.6.1.md) | The last check of the promises for release 0.6.1, and what it left out. |
+| [loaded-upgrade](loaded-upgrade.md) | The upgrade to 0.6.1 with 2 million vehicles. |
 | [rows-of-0.6.0](rows-of-0.6.0.md) | What became of each fault, lead and weak test that was known at release 0.6.0. |
 | [changed-tests-0.6.1](changed-tests-0.6.1.md) | Each test that changed since release 0.6.0, and whether it is as strict. |
 | [changed-tests-0.6.0](changed-tests-0.6.0.md) | Each test that changed since release 0.5.0, and whether it is as strict. |
@@ -170,7 +172,7 @@ These are in the order in which they were taken. [Performance](../docs/performan
 | [interfaces](interfaces.md) | The speed of every other way in and out. |
 | [scaling](scaling.md) | The first runs on many machines. Its figures are **replaced** by scaling-again. |
 | [against-the-baseline](against-the-baseline.md) | Each release, timed against earlier ones. |
-| [against-0.6.0](against-0.6.0.md) | What the first bug fixes after 0.6.0 cost. |
+| [against-0.6.0](against-0.6.0.md) | What the bug fixes of 0.6.1 cost. |
 | [against-0.5.0](against-0.5.0.md) | The work on cost, timed against 0.5.0. |
 | [performance-0.5.0](performance-0.5.0.md) | The figures of releases 0.5.0 and 0.4.0. |
 | [eight-million](eight-million.md) | Eight million vehicles on three small machines. |

@@ -1,6 +1,6 @@
 # The bug fixes, timed against 0.6.0
 
-With the fixes, the slowest alert came 38 ms later, and the largest node's peak memory was 13 MiB higher. CPU a point and acknowledgements stayed within 0.6.0's range. The fleet held in all six runs.
+For [the code of 0.6.1](#the-code-of-061-acbf297e), no median is above 0.6.0's range. The first timing had the slowest alert 38 ms later, and 13 MiB more memory. The fleet held in every run.
 
 ## What was run
 
@@ -62,7 +62,7 @@ The same command, three runs each. That commit also had the [slack and the bound
 ## Later fixes: `d4a8d04b`
 
 The same again. No median is above 0.6.0's range, no fix was late, and the fleet held in every run. The 38 ms of the first timing did not recur: 0.6.0 itself moved by as much.
-The write-ahead log's sweep (S9) and triage's tenures of tags (N322) came later, and are not timed.
+The write-ahead log's sweep (S9) and triage's tenures of tags (N322) came later, and are in the next timing.
 
 | | 0.6.0 | `d4a8d04b` |
 |---|---|---|
@@ -71,3 +71,17 @@ The write-ahead log's sweep (S9) and triage's tenures of tags (N322) came later,
 | slowest alert, ms | 235; 258; 222 | 194; 233; 279 |
 | memory, healthy, MiB | 1,066; 1,062; 1,062 | 1,063; 1,055; 1,084 |
 | memory, after the kill, MiB | 1,134; 1,129; 1,169 | 1,135; 1,131; 1,142 |
+
+## The code of 0.6.1: `acbf297e`
+
+The same again. It was timed before a rebase that changed only tests and the journal, and the programs have not changed since. No median is above 0.6.0's range, no fix was late, and the fleet held in every run.
+The host was busier than before: the cores waited 5 to 6 s for it in four runs, and 34 s in 0.6.0's second.
+
+| | 0.6.0 | `acbf297e` |
+|---|---|---|
+| CPU a point, ns | 3,495; 3,713; 3,340 | 3,265; 3,493; 3,368 |
+| acknowledgement, median, ms | 31; 31; 34 | 31; 33; 31 |
+| acknowledgement, p99, ms | 75; 79; 92 | 83; 85; 76 |
+| slowest alert, ms | 258; 236; 277 | 237; 223; 232 |
+| memory, healthy, MiB | 1,083; 1,060; 1,050 | 1,059; 1,080; 1,075 |
+| memory, after the kill, MiB | 1,156; 1,149; 1,150 | 1,127; 1,154; 1,146 |

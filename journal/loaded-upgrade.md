@@ -8,7 +8,7 @@ It passes from 0.5.0 and from 0.6.0, in one run each. CI runs the same check wit
 Three nodes take 2 million vehicles from the old release's sender. All stop and start on the new build. One is then killed, and each is restarted in turn.
 The machine had 32 cores and a load of 60 to 200 from other work.
 
-| | `0e65cc6` (0.5.0) to `1dc36941` | `2c4ad47c` (0.6.0) to `c8b1406d` |
+| | `0e65cc6` (0.5.0) to `1dc36941` | `2c4ad47c` (0.6.0) to `acbf297e` |
 |---|---|---|
 | whole again after | 5 s | 3 s |
 | fixes acknowledged, and stored | 111,843,984 of 111,843,984 | 111,839,727 of 111,839,727 |

@@ -1,6 +1,6 @@
 # The last check of the promises for 0.6.1
 
-An independent tester (a model) ran `c8b1406d` under load, with about 250 faults and overload in 17 runs. It recorded what clients sent and got back, and checked that with a checker of its own.
+An independent tester (a model) ran `acbf297e` under load, with about 250 faults and overload in 17 runs. It recorded what clients sent and got back, and checked that with a checker of its own.
 No saved position was lost. It found [N435](bugs/N435-fifty-title-lines.md), which is fixed, and [N436](bugs/N436-heir-is-silent-about-a-returned-original.md).
 
 **It did not reach every promise,** and of many it tried only the main clause.
