@@ -15,5 +15,5 @@ State: partly fixed
 **Cost.** After a large plan for vehicles that do not report, each slice reads an hour of 16 vehicles for up to an hour, where it was five minutes.
 
 **What stays.** 96 are looked for in a minute, each in the hour before its turn. So one is missed if its last fix is an hour old by then, as all beyond 5,760 are: `open_n418_*`.
-The tester also saw `exit` lost once, for parked trucks that were heard outside before their turn: 140 of 700. That is unchanged.
+The tester also saw `exit` lost once, for parked trucks that were heard outside before their turn: 140 of 700. That is unchanged, and has an `open_n418_*` too.
 Asking for more at once would mend both, but holds up every slice's alerts by a read whose cost has not been measured.

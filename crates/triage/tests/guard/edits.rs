@@ -3,8 +3,8 @@
 use convoy_core::Fix;
 use convoy_triage::{Corridor, Local, Plan};
 
-use super::stage::{Orders, Story, in_words, off, place};
-use super::{NEVER, dark_after, forbidding, halting, motorway, planned, vans, watched};
+use super::stage::{Orders, Story, in_words, off, place, way};
+use super::{NEVER, dark_after, forbidding, halting, motorway, planned, securing, vans, watched};
 
 fn of_tenant(orders: Orders) -> Orders {
     Orders { tenants_plan: orders.plan, ..Orders::default() }
@@ -128,4 +128,18 @@ fn hundreds_that_are_dark_when_their_guard_begins_are_all_raised() {
 #[should_panic(expected = "N418")]
 fn open_n418_so_are_those_whose_turn_comes_an_hour_after_their_last_fix() {
     assert_eq!(raised_of_dark(700, 3_400), 700, "N418");
+}
+
+#[test]
+#[should_panic(expected = "N418")]
+fn open_n418_a_parked_truck_that_wakes_outside_before_its_turn_has_left_its_yard() {
+    // It is dark from 100 s on, gets its plan at 900 s, and is next heard two minutes later.
+    let beside = |trucks: usize| {
+        let stolen = off(100, 1_020, way(&[(960, 0, 0), (1_960, 10_000, 0)]));
+        let colleagues = Vec::from_iter((0..trucks).map(|it| format!("t{it:04}").into()));
+        let guarded = Orders { colleagues, ..securing("yard") };
+        in_words(&Story::new(1_600, stolen, Orders::default()).then(900, guarded).play(0, false))
+    };
+    assert_eq!(beside(0), "exit");
+    assert_eq!(beside(700), "exit", "N418");
 }
