@@ -134,6 +134,7 @@ impl TryFrom<PlanForm> for Assignment {
             alarms,
             is_team: tag.is_none(),
             is_tenants: false,
+            is_declared: false,
             tag: None,
         };
         Ok(Self {

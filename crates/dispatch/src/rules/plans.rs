@@ -118,16 +118,21 @@ impl Assignments {
                 vehicles
                     .iter()
                     .for_each(|it| plans.entry(it.clone()).or_default().push(plan.clone()));
-                of_tags.extend(tag.as_ref().map(|tag| (tag, plan)));
+                if let Some(tag) = tag {
+                    let name = Some(format!("declared {tag}"));
+                    let declared = Plan { is_declared: true, tag: name, ..Plan::clone(&plan) };
+                    of_tags.push((tag, [plan, Arc::new(declared)]));
+                }
             }
             for (vehicle, tagged) in tags.rows().take_while(|_| !of_tags.is_empty()) {
-                for (_, plan) in of_tags.iter().filter(|it| tagged.has(it.0)) {
+                for (tag, [set, declared]) in of_tags.iter().filter(|it| tagged.has(it.0)) {
+                    let plan = if tagged.is_declared(tag) { declared } else { set };
                     plans.entry(vehicle.clone()).or_default().push(plan.clone());
                 }
             }
             let mut by_tag = TagPlans::new();
-            for (tag, plan) in of_tags {
-                by_tag.entry(tag.to_string()).or_default().push(plan);
+            for plan in of_tags.into_iter().flat_map(|it| it.1) {
+                by_tag.entry(plan.tag.clone().unwrap_or_default()).or_default().push(plan);
             }
             *kept = (Arc::downgrade(tags), (Arc::new(plans), Arc::new(by_tag)));
         }

@@ -4,8 +4,8 @@ use convoy_api::Tenant;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::Tagged;
 use super::rows::Row;
+use super::{Pick, Tag, Tagged};
 
 /// Bits of a byte whose lowest says whether the vehicle is watched. Release 0.6.0 stored only that
 /// one, and let a tenant change all its vehicles' tags, so those tags count as the tenant's.
@@ -23,6 +23,10 @@ pub(super) const WATCHED: u8 = 1;
 const WATCH_BY_SERVICE: u8 = 2;
 const OWNER_BY_SERVICE: u8 = 4;
 const CARGO_BY_SERVICE: u8 = 8;
+/// A tag from release 0.6.0 has neither of its two bits.
+const WATCH_BY_TENANT: u8 = 16;
+const OWNER_BY_TENANT: u8 = 32;
+const CARGO_BY_TENANT: u8 = 64;
 
 impl Setters {
     fn has(self, bit: u8) -> bool {
@@ -54,6 +58,15 @@ impl<'a> Tagged<'a> {
         self.watched && !self.setters.has(WATCH_BY_SERVICE)
     }
 
+    /// Whether a tenant is known to have set the tag of this kind.
+    pub fn is_declared(&self, tag: &Tag) -> bool {
+        self.setters.has(match tag.1 {
+            Pick::Watched => WATCH_BY_TENANT,
+            Pick::Owner(_) => OWNER_BY_TENANT,
+            Pick::Cargo(_) => CARGO_BY_TENANT,
+        })
+    }
+
     pub(super) fn has_tenants_tag(&self) -> bool {
         let is_tenants = |word: &str, bit| !word.is_empty() && !self.setters.has(bit);
         self.has_tenants_watch()
@@ -74,19 +87,21 @@ impl<'a> Tagged<'a> {
             None => Ok(()),
         };
         let is_claimed = tenant.is_none() && Tenant::name_in(&row.vehicle).is_some();
-        for (tag, word, new, bit) in [
-            ("owner", &mut self.owner, &row.owner, OWNER_BY_SERVICE),
-            ("cargo", &mut self.cargo, &row.cargo, CARGO_BY_SERVICE),
+        for (tag, word, new, bit, tenants_bit) in [
+            ("owner", &mut self.owner, &row.owner, OWNER_BY_SERVICE, OWNER_BY_TENANT),
+            ("cargo", &mut self.cargo, &row.cargo, CARGO_BY_SERVICE, CARGO_BY_TENANT),
         ] {
             if let Some(new) = new.as_deref().filter(|new| new != word) {
                 check(tag, self.setters.has(bit))?;
                 self.setters.set(bit, is_claimed && !new.is_empty());
+                self.setters.set(tenants_bit, tenant.is_some() && !new.is_empty());
                 *word = new;
             }
         }
         if let Some(watched) = row.watched.filter(|it| *it != self.watched || tenant.is_none()) {
             check("watch", self.setters.has(WATCH_BY_SERVICE))?;
             self.setters.set(WATCH_BY_SERVICE, is_claimed && watched);
+            self.setters.set(WATCH_BY_TENANT, tenant.is_some() && watched);
             self.watched = watched;
         }
         Ok(())

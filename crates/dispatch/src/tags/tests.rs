@@ -70,6 +70,34 @@ fn of_the_tags_of_release_0_6_0_a_tenant_may_change_all() {
         tags.edited(&edits.of_tenant(&acme).unwrap(), 0..BUCKETS).is_ok()
     };
     assert_eq!(["cargo", "watched"].map(may_remove), [true, true]);
+    for tag in ["cargo:copper", "watched"] {
+        assert!(!tags.of("acme::truck").is_declared(&tag.to_owned().try_into().unwrap()));
+    }
+}
+
+#[test]
+fn a_tag_is_declared_from_when_a_tenant_sets_it_until_another_does() {
+    let (acme, mut tags) = (Tenant::try_from(String::from("acme")).unwrap(), Tags::default());
+    let kinds = ["owner:a", "cargo:a", "watched"].map(|it| Tag::try_from(it.to_owned()).unwrap());
+    for (row, owed) in [
+        ("truck,a,a,true", [true; 3]),
+        ("acme::truck,a,b,true", [true, false, false]),
+        ("truck,a,b,true", [true, false, false]),
+        ("acme::truck,a,,false", [true, false, false]),
+        ("truck,a,a,true", [true; 3]),
+        ("truck,,,false", [false; 3]),
+    ] {
+        let file = format!("vehicle,owner,cargo,watched\n{row}\n");
+        let edits = rows::read_csv(file.as_bytes()).unwrap();
+        let edits = if row.starts_with("acme") { edits } else { edits.of_tenant(&acme).unwrap() };
+        tags = tags.edited(&edits, 0..BUCKETS).unwrap();
+        assert_eq!(
+            kinds.each_ref().map(|it| tags.of("acme::truck").is_declared(it)),
+            owed,
+            "{row}"
+        );
+    }
+    assert_eq!(tags.count(), 0);
 }
 
 #[tokio::test]

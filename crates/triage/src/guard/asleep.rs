@@ -84,7 +84,7 @@ impl State {
                 .filter(|it| (track.len() < 2 || may_be_cut) && now_ms - it < SLEEP_MS_MAX);
             guard.rest = track.to_vec();
             let all_plans = plans.get(vehicle).map_or(&[][..], |it| it);
-            guard.secure_where_it_rests(&Scene { round, vehicle, all_plans, now_ms, track });
+            guard.secure_where_it_rests(&Scene::new(round, vehicle, all_plans, track));
             guard.unsought_ms.take_if(|_| guard.secured != Default::default());
         }
     }

@@ -162,7 +162,7 @@ impl State {
                     && !seen.is_empty())
                 || self.awaits_silence(vehicle));
 
-        let end = Scene { round, vehicle, all_plans: plans, now_ms, track: &track };
+        let end = Scene::new(round, vehicle, plans, &track);
         let entries =
             Vec::from_iter(round.patrol.open(vehicle, Subject::Guard(Rule::Entry)).cloned());
         for id in &entries {

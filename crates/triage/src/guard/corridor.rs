@@ -33,7 +33,7 @@ impl Detours {
         returns: &mut Returns,
     ) -> Option<Finding> {
         let (slice, mut first) = (scene.round.slice, None);
-        let findings = [false, true].map(|of_tenant| scene.corridor(of_tenant));
+        let findings = [scene.strictly(|it| it.corridor(false)), scene.corridor(true)];
         // Near its edge, a corridor is neither kept nor broken.
         let is_inside = |side| {
             let holds = |fix: &Fix| scene.corridors(side == 1).any(|it| it.holds(fix.point, 1.0));

@@ -3,6 +3,7 @@
 use convoy_core::{Fix, Millis, Settings, Slice};
 use serde::{Deserialize, Serialize};
 
+use super::plan::Plan;
 use super::rule::Finding::{self, Broken, IfLonely, Kept};
 use super::rule::in_words;
 use super::scene::Scene;
@@ -85,13 +86,15 @@ impl Contact {
 
     /// Judges the time from the last fix of a scene to its instant.
     pub fn dark(&self, scene: &Scene) -> Option<Finding> {
-        scene.by_limits(|it| it.dark_ms_max, |planned_ms| self.dark_by(scene, planned_ms))
+        scene.by_limits(|it| it.dark_ms_max, |scene, planned_ms| self.dark_by(scene, planned_ms))
     }
 
     /// Whether this gap breaks the service's limit, while only a tenant's has kept an earlier gap's alert open.
     pub fn outgrows(&self, scene: &Scene, alerts_fix_ms: Millis) -> bool {
+        let is_tenants =
+            |it: &Plan| it.is_tenants || (it.is_declared && scene.undeclared().is_some());
         let [planned_ms, of_tenant_ms] = [false, true].map(|of_tenant| {
-            let plans = scene.plans().filter(|it| it.is_tenants == of_tenant);
+            let plans = scene.plans().filter(|it| is_tenants(it) == of_tenant);
             plans.filter_map(|it| it.dark_ms_max).min()
         });
         let Some([before, last]) = scene.last_two() else { return false };

@@ -21,7 +21,20 @@ pub struct Stay {
 pub struct Secured(pub Option<Stay>);
 
 impl Secured {
+    /// Once it is in a zone of the service's other plans, those that its tenant's tags give it do not count.
     pub fn exit(&mut self, scene: &Scene) -> Option<Finding> {
+        if let Some(rest) = scene.undeclared() {
+            let mut secured = self.clone();
+            let finding = secured.follow(&rest);
+            if secured.0.is_some() {
+                *self = secured;
+                return finding;
+            }
+        }
+        self.follow(scene)
+    }
+
+    fn follow(&mut self, scene: &Scene) -> Option<Finding> {
         let zones = || scene.plans().flat_map(|it| &it.secure_zones);
         if let Some(Stay { place, .. }) = self.0.take_if(|stay| zones().all(|it| *it != stay.zone))
         {
@@ -43,7 +56,8 @@ impl Secured {
 }
 
 fn is_forbidden(scene: &Scene, zone: &String) -> bool {
-    let mut permitted = scene.plans().flat_map(|it| it.stop_zones.iter().chain(&it.secure_zones));
+    let permitting = scene.undeclared().unwrap_or(*scene).plans();
+    let mut permitted = permitting.flat_map(|it| it.stop_zones.iter().chain(&it.secure_zones));
     scene.plans().any(|it| it.forbidden_zones.contains(zone))
         || (scene.round.rules.weights().risk_zones.contains(zone)
             && !permitted.any(|it| it == zone))

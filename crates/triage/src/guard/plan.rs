@@ -33,7 +33,11 @@ pub struct Plan {
     /// Whether a tenant has saved it. It then permits nothing that the service guards against.
     #[serde(skip)]
     pub is_tenants: bool,
-    /// The tag by which its vehicles have it.
+    /// Whether its vehicles have it by a tag that their tenant has set. It then permits nothing that the
+    /// service guards against otherwise.
+    #[serde(skip)]
+    pub is_declared: bool,
+    /// The tag by which its vehicles have it. A declared one has a name of its own.
     #[serde(skip)]
     pub tag: Option<String>,
 }

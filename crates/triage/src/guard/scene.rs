@@ -25,6 +25,8 @@ pub struct Scene<'a> {
     pub vehicle: &'a Vehicle,
     /// In force or not.
     pub all_plans: &'a [Arc<Plan>],
+    /// Whether those that it has by its tenant's tags count.
+    pub with_declared: bool,
     /// That of its last fix, or the slice's end.
     pub now_ms: Millis,
     /// Its latest fixes until then.
@@ -49,9 +51,36 @@ impl Round {
 }
 
 impl<'a> Scene<'a> {
+    /// With all its plans, at the end of the slice.
+    pub fn new(
+        round: &'a Round,
+        vehicle: &'a Vehicle,
+        all_plans: &'a [Arc<Plan>],
+        track: &'a [Fix],
+    ) -> Self {
+        Self { round, vehicle, all_plans, with_declared: true, now_ms: round.end_ms(), track }
+    }
+
     /// Those in force.
     pub fn plans(self) -> impl Iterator<Item = &'a Arc<Plan>> + Clone {
-        self.all_plans.iter().filter(move |it| it.span_ms.contains(&self.now_ms))
+        let in_force = self.all_plans.iter().filter(move |it| it.span_ms.contains(&self.now_ms));
+        in_force.filter(move |it| self.with_declared || !it.is_declared)
+    }
+
+    /// The same without the plans that its tenant's tags give it, if it has any and the service guards it anyway.
+    pub fn undeclared(self) -> Option<Self> {
+        let rest = Self { with_declared: false, ..self };
+        (self.plans().any(|it| it.is_declared)
+            && self.round.is_services(self.vehicle, rest.plans()))
+        .then_some(rest)
+    }
+
+    /// Judges with and without those plans, so that a tenant's tag adds to the service's guard and lifts none of it.
+    pub fn strictly(&self, judge: impl Fn(&Self) -> Option<Finding>) -> Option<Finding> {
+        match self.undeclared() {
+            Some(rest) => graver(judge(&rest), judge(self)),
+            None => judge(self),
+        }
     }
 
     /// Judges by the shortest of its plans' limits, or else by the default, for which `judge` gets `None`.
@@ -59,13 +88,16 @@ impl<'a> Scene<'a> {
     pub fn by_limits(
         &self,
         of: fn(&Plan) -> Option<Millis>,
-        judge: impl Fn(Option<Millis>) -> Option<Finding>,
+        judge: impl Fn(&Self, Option<Millis>) -> Option<Finding>,
     ) -> Option<Finding> {
-        let planned_ms = self.plans().filter_map(|it| of(it)).min();
-        let has_both = planned_ms.is_some()
-            && self.plans().all(|it| it.is_tenants || of(it).is_none())
-            && self.round.is_services(self.vehicle, self.plans());
-        if has_both { graver(judge(None), judge(planned_ms)) } else { judge(planned_ms) }
+        self.strictly(|scene| {
+            let planned_ms = scene.plans().filter_map(|it| of(it)).min();
+            let has_both = planned_ms.is_some()
+                && scene.plans().all(|it| it.is_tenants || of(it).is_none())
+                && scene.round.is_services(scene.vehicle, scene.plans());
+            let planned = judge(scene, planned_ms);
+            if has_both { graver(judge(scene, None), planned) } else { planned }
+        })
     }
 
     pub fn last_two(&self) -> Option<[Fix; 2]> {

@@ -166,7 +166,10 @@ impl Trace {
 
     pub fn stop(&self, scene: &Scene) -> Option<Finding> {
         let Some(stand) = self.stand else { return Some(Kept) };
-        scene.by_limits(|it| it.stop_ms_max, |planned_ms| self.stop_by(scene, stand, planned_ms))
+        scene.by_limits(
+            |it| it.stop_ms_max,
+            |scene, planned_ms| self.stop_by(scene, stand, planned_ms),
+        )
     }
 
     fn stop_by(&self, scene: &Scene, stand: Fix, planned_ms: Option<Millis>) -> Option<Finding> {

@@ -4,7 +4,9 @@ use convoy_core::Fix;
 use convoy_triage::{Corridor, Local, Plan};
 
 use super::stage::{Orders, Story, in_words, off, place, way};
-use super::{NEVER, dark_after, forbidding, halting, motorway, planned, securing, vans, watched};
+use super::{
+    NEVER, YARD, dark_after, forbidding, halting, motorway, planned, securing, vans, watched,
+};
 
 fn of_tenant(orders: Orders) -> Orders {
     Orders { tenants_plan: orders.plan, ..Orders::default() }
@@ -45,6 +47,67 @@ fn a_tenants_short_limit_hides_no_breach_of_the_services() {
         assert_eq!(found(beside(service), &[0, 20, 40, 500]), "dark");
     }
     assert_eq!(found(beside(Orders::default()), &[0, 90, 180, 270, 360]), "dark");
+    let tagged = |service| found(declared(service, dark_after(60)), &[0, 90, 180, 270, 360]);
+    assert_eq!([dark_after(300), Orders::default()].map(tagged), ["dark /dark dark", "dark"]);
+}
+
+/// Its tenant has tagged it, and the service has a plan for that tag.
+fn declared(service: Orders, of_tag: Orders) -> Orders {
+    let mut zones = [service.zones.clone(), of_tag.zones].concat();
+    zones.sort();
+    zones.dedup();
+    Orders { declared_plan: of_tag.plan, zones, ..service }
+}
+
+fn routed(end_m: f64) -> Orders {
+    planned(&[], |it| {
+        it.corridor = Some(Corridor::new(&[[0.0, 0.0], [end_m, 0.0]].map(place), 400))
+    })
+}
+
+fn stopping_anywhere() -> Orders {
+    let county = ("county", [-50_000, -50_000, 50_000, 50_000]);
+    planned(&[county], |it| (it.stop_zones, it.stop_ms_max) = (vec!["county".into()], Some(60_000)))
+}
+
+#[test]
+fn a_tenants_tag_lifts_none_of_the_services_corridors_and_stops() {
+    let drive = |service, of_tag| Story::new(300, motorway(), declared(service, of_tag));
+    drive(routed(900.0), routed(44_000.0)).gives("corridor");
+    drive(routed(900.0), stopping_anywhere()).gives("corridor");
+    drive(routed(44_000.0), routed(900.0)).gives("");
+    drive(watched(), routed(900.0)).gives("corridor");
+    let stop = |service| Story::new(700, halting(), declared(service, stopping_anywhere()));
+    stop(planned(&[], |it| it.stop_ms_max = Some(120_000))).gives("stop");
+    stop(watched()).gives("");
+    stop(Orders::default()).gives("");
+}
+
+#[test]
+fn a_tenants_tag_lifts_none_of_the_services_limits() {
+    let week = || planned(&[], |it| [it.stop_ms_max, it.dark_ms_max] = [Some(604_800_000); 2]);
+    for (service, owed) in [(watched(), ["stop", "dark"]), (Orders::default(), ["", ""])] {
+        let orders = declared(service, week());
+        Story::new(1_400, halting(), orders.clone()).gives(owed[0]);
+        Story::new(900, off(500, NEVER, halting()), orders).gives(owed[1]);
+    }
+}
+
+#[test]
+fn a_tenants_tag_lifts_none_of_the_services_zones() {
+    let mut leave = planned(&[("port", PORT)], |it| it.stop_zones = vec!["port".into()]);
+    leave.weights.risk_zones.insert("port".into());
+    for (is_watched, owed) in [(true, "entry /entry"), (false, "")] {
+        let service = Orders { is_watched, plan: None, ..leave.clone() };
+        Story::new(300, motorway(), declared(service, leave.clone())).gives(owed);
+    }
+    let leaving = |service, edges| {
+        let of_tag = planned(&[("site", edges)], |it| it.secure_zones = vec!["site".into()]);
+        Story::new(400, way(&[(100, 0, 0), (1_100, 20_000, 0)]), declared(service, of_tag))
+    };
+    leaving(securing("yard"), [-900, -900, 30_000, 900]).gives("exit");
+    leaving(watched(), YARD).gives("exit");
+    leaving(watched(), [-900, -900, 30_000, 900]).gives("");
 }
 
 #[test]

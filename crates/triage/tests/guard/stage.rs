@@ -41,6 +41,8 @@ pub struct Orders {
     pub colleagues: Vec<Vehicle>,
     pub plan: Option<Plan>,
     pub tenants_plan: Option<Plan>,
+    /// The service's plan for a tag that its tenant has set.
+    pub declared_plan: Option<Plan>,
     /// Each with its western, southern, eastern and northern edge, by name.
     pub zones: Vec<(&'static str, [i32; 4])>,
     pub weights: Weights,
@@ -61,7 +63,9 @@ impl Rules for Orders {
 
     fn plans(&self) -> Arc<Plans> {
         let of_tenant = self.tenants_plan.clone().map(|it| Plan { is_tenants: true, ..it });
-        let all = Vec::from_iter(self.plan.clone().into_iter().chain(of_tenant).map(Arc::new));
+        let declared = self.declared_plan.clone().map(|it| Plan { is_declared: true, ..it });
+        let all = [self.plan.clone(), of_tenant, declared];
+        let all = Vec::from_iter(all.into_iter().flatten().map(Arc::new));
         Arc::new(Plans::from_iter((!all.is_empty()).then(|| ("v0".into(), all))))
     }
 

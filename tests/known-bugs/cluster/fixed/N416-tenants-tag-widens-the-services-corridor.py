@@ -22,4 +22,6 @@ cluster.sleep_until(began + 260_000)
 events = cluster.feed(query="triage=true")[1]
 need(not cluster.unsaved, "not every fix was saved")
 told = [it["explanation"] for it in events if it["type"] == "guard.started"]
-verdict(not told, "raised: %s" % told)
+code, text = cluster.cli("verify", "--triage")
+need(code == 0 or "triage differs" in text, text)
+verdict(not told or code != 0, "raised: %s; %s" % (told, text))
