@@ -86,6 +86,11 @@ pub trait Rules: Send + Sync {
         self.zones_of(place, time_ms).iter().any(|it| it == name)
     }
 
+    /// When a zone got the outline that it had at some time, if it is known to have had another before.
+    fn zone_redrawn_ms(&self, _name: &str, _time_ms: Millis) -> Option<Millis> {
+        None
+    }
+
     /// The names of all zones that hold or held any place between a south-west and a north-east corner,
     /// and perhaps of more, in order.
     fn zones_between(&self, corners: [Point; 2]) -> Vec<String>;

@@ -11,6 +11,8 @@ pub mod old_plans;
 mod plan_form;
 pub mod plans;
 mod records;
+#[cfg(test)]
+mod redrawing_tests;
 mod replaced_plans;
 pub mod shape;
 mod tenant_plans;
@@ -73,8 +75,8 @@ pub struct Rules {
     /// Oldest first.
     former: Vec<Former>,
     former_bounds: Bounds,
-    /// The last of those of each zone that has been deleted.
-    deleted_zones: HashMap<String, usize>,
+    /// The places in that list of each zone that has been deleted.
+    deleted_zones: HashMap<String, Vec<usize>>,
     muted_vehicles: HashMap<Vehicle, Spans>,
     muted_tags: Vec<(Tag, Range<Millis>)>,
     /// What all but the tags were read from.
@@ -120,14 +122,15 @@ impl Rules {
         Self { version, zones, mutes, bounds, muted_vehicles, muted_tags, ..Self::default() }
     }
 
-    fn with_former(mut self, former: Vec<Former>) -> Self {
+    fn with_former(mut self, mut former: Vec<Former>) -> Self {
+        former.sort_by_key(|it| it.until_ms);
         for (number, Former { name, until_ms, .. }) in former.iter().enumerate() {
             if let Ok(index) = self.zones.binary_search_by(|zone| zone.name.cmp(name)) {
                 let spans = self.zones[index].muted.0.iter_mut();
                 spans.for_each(|span| span.start = span.start.max(*until_ms));
                 self.zones[index].former.push(number);
             } else {
-                self.deleted_zones.insert(name.clone(), number);
+                self.deleted_zones.entry(name.clone()).or_default().push(number);
             }
         }
         Self { former_bounds: bounds_of(former.iter().map(|it| &it.shape)), former, ..self }
@@ -160,14 +163,16 @@ impl Rules {
         names
     }
 
+    /// Divides a zone's former outlines into those that had ended by some time, and the rest.
+    fn divide<'a>(&self, former: &'a [usize], time_ms: Millis) -> (&'a [usize], &'a [usize]) {
+        former.split_at(former.partition_point(|it| self.former[*it].until_ms <= time_ms))
+    }
+
     /// Whether a zone held a place, by the outline that it had at the time.
     pub fn zone_held(&self, name: &str, place: Point, time_ms: Millis) -> bool {
         self.zone(name).is_some_and(|zone| {
-            let mut former = zone.former.iter().map(|number| &self.former[*number]);
-            former
-                .find(|it| it.until_ms > time_ms)
-                .map_or(&zone.shape, |it| &it.shape)
-                .contains(place)
+            let former = self.divide(&zone.former, time_ms).1.first();
+            former.map_or(&zone.shape, |it| &self.former[*it].shape).contains(place)
         })
     }
 
@@ -250,10 +255,16 @@ impl convoy_triage::Rules for Rules {
 
     fn zone_holds(&self, name: &str, place: Point, time_ms: Millis) -> bool {
         // A replaced plan may name a deleted zone, and still holds for the fixes from before.
-        match self.deleted_zones.get(name) {
-            Some(number) => self.former[*number].shape.contains(place),
-            None => self.zone_held(name, place, time_ms),
-        }
+        let Some(all) = self.deleted_zones.get(name) else {
+            return self.zone_held(name, place, time_ms);
+        };
+        let former = self.divide(all, time_ms).1.first().or(all.last());
+        former.is_some_and(|it| self.former[*it].shape.contains(place))
+    }
+
+    fn zone_redrawn_ms(&self, name: &str, time_ms: Millis) -> Option<Millis> {
+        let all = self.zone(name).map(|it| &it.former).or_else(|| self.deleted_zones.get(name))?;
+        self.divide(all, time_ms).0.last().map(|it| self.former[*it].until_ms)
     }
 
     fn zones_between(&self, [low, high]: [Point; 2]) -> Vec<String> {

@@ -81,8 +81,8 @@ impl Assignment {
 pub struct Assignments {
     pub by_name: BTreeMap<String, Assignment>,
     deleted: BTreeMap<String, Assignment>,
-    /// The zones that replaced and deleted plans name.
-    pub former_zones: BTreeSet<String>,
+    /// The zones that any of them names, replaced and deleted ones too.
+    pub zones: BTreeSet<String>,
     /// It takes a pass over all tags, so it is kept for as long as those are.
     given: Mutex<(Weak<Tags>, Given)>,
 }
@@ -93,9 +93,10 @@ type Given = (Arc<Plans>, Arc<TagPlans>);
 impl Assignments {
     pub fn new(all: BTreeMap<String, Assignment>) -> Arc<Self> {
         let replaced = all.values().flat_map(|it| &it.replaced);
-        let former_zones = replaced.flat_map(|it| zones_of(&it.plan)).cloned().collect();
+        let plans = replaced.map(|it| &it.plan).chain(all.values().map(|it| &it.plan));
+        let zones = plans.flat_map(zones_of).cloned().collect();
         let (deleted, by_name) = all.into_iter().partition(|it| it.1.is_deleted);
-        Arc::new(Self { by_name, deleted, former_zones, ..Self::default() })
+        Arc::new(Self { by_name, deleted, zones, ..Self::default() })
     }
 
     fn stored(&self) -> impl Iterator<Item = (&String, &Assignment)> {

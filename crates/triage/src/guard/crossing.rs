@@ -146,8 +146,25 @@ fn has_way_round(scene: &Scene, zone: &str, [from, to]: [Point; 2], length_m: f6
     })
 }
 
-/// Where and when its last fixes show it in a zone.
+/// The scene, and the same at each other outline that a zone had at its last fixes.
+fn by_outlines<'a>(scene: &Scene<'a>, zone: &str) -> impl Iterator<Item = Scene<'a>> {
+    let (scene, mut later_ms) = (*scene, scene.redrawn_ms(zone));
+    let earlier = scene.track.iter().rev().take(FIXES).filter_map(move |fix| {
+        later_ms.filter(|it| fix.time_ms < *it)?;
+        let then = Scene { now_ms: fix.time_ms, ..scene };
+        later_ms = then.redrawn_ms(zone);
+        Some(then)
+    });
+    std::iter::once(scene).chain(earlier)
+}
+
+/// Where and when its last fixes show it in a zone, as that was drawn then.
 pub fn crossing(scene: &Scene, zone: &str) -> Option<Fix> {
+    let held = |it: &Fix| Scene { now_ms: it.time_ms, ..*scene }.holds(zone, it.point);
+    by_outlines(scene, zone).find_map(|it| crossing_of_outline(&it, zone).filter(held))
+}
+
+fn crossing_of_outline(scene: &Scene, zone: &str) -> Option<Fix> {
     let track = &scene.track[scene.track.len().saturating_sub(FIXES)..];
     let fastest_mps = track.windows(2).map(|it| speed_mps(&it[0], &it[1])).fold(0.0, f64::max);
     let most_mps = (HASTE * fastest_mps).min(scene.round.settings.speed_mps_max).max(TOWN_MPS);
@@ -176,5 +193,5 @@ pub fn is_in_prospect(scene: &Scene, zone: &str) -> bool {
     let legs = scene.track.windows(2).rev().take(2).filter(|it| is_leg(scene, &it[0], &it[1]));
     let next = scene.track.last().map(|it| it.point).zip(ahead(scene));
     let mut legs = legs.map(|it| (it[0].point, it[1].point)).chain(next);
-    legs.any(|(from, to)| meets(scene, zone, from, to).is_some())
+    legs.any(|(from, to)| by_outlines(scene, zone).any(|it| meets(&it, zone, from, to).is_some()))
 }

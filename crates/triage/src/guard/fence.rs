@@ -104,8 +104,7 @@ impl Visits {
 
     /// Finds the zones of an alert that release 0.6.0 raised.
     pub fn adopt(&mut self, scene: &Scene, born: Slice, place: Point) {
-        let close_ms = scene.round.settings.close_of(scene.round.slice);
-        let zones = scene.round.rules.zones_of(place, close_ms);
+        let zones = scene.round.rules.zones_of(place, scene.now_ms);
         let found = Vec::from_iter(self.others(scene, &zones).map(|it| (it.clone(), place, born)));
         self.open.extend(found);
     }
@@ -128,7 +127,11 @@ impl Visits {
         let left = self.open.extract_if(.., |(zone, _, born)| {
             *born < scene.round.slice && few.iter().all(|it| scene.is_clear_of(zone, it.point))
         });
-        self.left.extend(left.map(|it| (it.0, it.1, few[0].time_ms)));
+        for (zone, place, _) in left {
+            // Those fixes may lie in the outline that it had before.
+            let left_ms = few[0].time_ms.max(scene.redrawn_ms(&zone).unwrap_or(Millis::MIN));
+            self.left.push((zone, place, left_ms));
+        }
     }
 
     /// Notes those of some zones that it has entered. Returns where it did, if any.

@@ -110,8 +110,14 @@ impl<'a> Scene<'a> {
         Some(&self.track[self.track.iter().rposition(|it| last_ms - it.time_ms >= WILD_MS)?..])
     }
 
+    /// By the outline that the zone had at this instant.
     pub fn holds(&self, zone: &str, place: Point) -> bool {
-        self.round.rules.zone_holds(zone, place, self.round.settings.close_of(self.round.slice))
+        self.round.rules.zone_holds(zone, place, self.now_ms)
+    }
+
+    /// When the zone got that outline, if it had another before.
+    pub fn redrawn_ms(&self, zone: &str) -> Option<Millis> {
+        self.round.rules.zone_redrawn_ms(zone, self.now_ms)
     }
 
     pub fn holds_deep(&self, zone: &str, place: Point) -> bool {
