@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use convoy_core::{Fix, Millis, Point, Settings};
 use convoy_service::RecordChange;
-use convoy_triage::{Local, Machine};
+use convoy_triage::{Local, Machine, Weights};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -15,6 +15,7 @@ use super::{Rules, plans, zones};
 use crate::input::stamp;
 use crate::store;
 use crate::testing::mute;
+use crate::triage::weights;
 
 /// The truck drives east along the equator at 80 km/h. This is its longitude at some second.
 fn lon_at(s: f64) -> f64 {
@@ -109,6 +110,17 @@ fn a_secure_zone_is_left_by_its_outline_of_that_time() {
     check("secure_zones", [[-9, 200], [-9, 900]], (270..330).step_by(7), "exit /exit");
     check("secure_zones", [[-9, 200], [-9, 900]], (140..200).step_by(7), "");
     check("secure_zones", [AWAY, [-9, 200]], (240..300).step_by(7), "");
+}
+
+#[test]
+#[should_panic(expected = "N404")]
+fn open_n404_a_zone_that_is_no_longer_of_risk_has_been_entered() {
+    let rules = planned(&drawn(&Rules::default(), "zone", passed([200, 220]), 0), json!({}));
+    let weights = Weights { risk_zones: ["zone".into()].into(), ..Weights::default() };
+    let rules = after(&rules, vec![store::put(weights::KEY, &weights)]);
+    assert_eq!(Vec::from_iter(breaches([&rules; 2], 0)), ["entry /entry"]);
+    let deleted = after(&rules, zones::deleting(&rules, &"zone".into(), 235_000).unwrap());
+    assert_eq!(Vec::from_iter(breaches([&rules, &deleted], 235)), ["entry /entry"], "N404");
 }
 
 #[test]

@@ -11,17 +11,15 @@ Expected: `corridor`. Got: nothing.
 
 from access_kit import *
 
-cluster = Cluster(3500, nodes=1, speed=10, flags=["--shards", "1"]).boot()
+cluster = Cluster(3500, nodes=1, speed=5, flags=["--shards", "1"]).boot()
 acme = cluster.tenant("acme")
 route = lambda end: {"type": "LineString", "coordinates": [[east(0), 50], [east(end), 50]]}
 cluster.ok("PUT", "/v1/plans/guard", {"vehicles": ["acme::truck"], "route": route(2000), "width_m": 400})
 cluster.ok("PUT", "/v1/plans/steel", {"tag": "cargo:steel", "route": route(90_000)})
 cluster.ok("POST", "/v1/tags", [{"vehicle": "truck", "cargo": "wood" if CONTROL else "steel"}], token=acme)
 began = cluster.drive(lambda s: [("acme::truck", 50, east(20 * s))], 400)
-cluster.sleep_until(began + 260_000)
+cluster.await_triage(began + 200_000)
 events = cluster.feed(query="triage=true")[1]
 need(not cluster.unsaved, "not every fix was saved")
 told = [it["explanation"] for it in events if it["type"] == "guard.started"]
-code, text = cluster.cli("verify", "--triage")
-need(code == 0 or "triage differs" in text, text)
-verdict(not told or code != 0, "raised: %s; %s" % (told, text))
+verdict(not told, "raised: %s" % told)

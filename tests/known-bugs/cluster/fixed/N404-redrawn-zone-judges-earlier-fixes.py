@@ -17,13 +17,13 @@ def draw(lat):
     cluster.ok("PUT", "/v1/zones/bad", {"type": "Polygon", "coordinates": [[[east(x), lat + y] for x, y in corners]]})
 
 
-cluster = Cluster(3500, nodes=1, speed=10, flags=["--shards", "1"]).boot()
+cluster = Cluster(3500, nodes=1, speed=5, flags=["--shards", "1"]).boot()
 draw(50)
 cluster.ok("PUT", "/v1/plans/a", {"vehicles": ["entered", "honest"], "forbidden_zones": ["bad"]})
 began = cluster.drive(lambda s: [("entered", 50, east(20 * s)), ("honest", 50.1, east(20 * s))], 400)
 cluster.sleep_until(began + (200_000 if CONTROL else 135_000))
 draw(50.1)
-cluster.sleep_until(began + 280_000)
+cluster.await_triage(began + 220_000)
 events = cluster.feed(query="triage=true")[1]
 need(not cluster.unsaved, "not every fix was saved")
 told = {(it["vehicle"], it["reason"]) for it in events if it["type"] == "guard.started"}
