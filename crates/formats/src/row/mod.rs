@@ -64,7 +64,7 @@ impl<'a> Fields<'a> {
     /// Alarms add up.
     pub fn heed(&mut self, mark: &Mark, text: &'a [u8], options: &ReadOptions) {
         if mark.field == Field::Alarm {
-            return self.further_alarms = self.further_alarms.union(alarms(text));
+            return self.add_alarms(alarms(text));
         }
         let mut marked = *self;
         marked.set_mark(mark.field, text, mark.accuracy_unit);
@@ -73,6 +73,10 @@ impl<'a> Fields<'a> {
         {
             *self = marked;
         }
+    }
+
+    pub fn add_alarms(&mut self, alarms: Alarms) {
+        self.further_alarms = self.further_alarms.union(alarms);
     }
 
     /// How much a field's value says against the position. It compares within one field only.
@@ -237,7 +241,7 @@ pub(crate) fn is_nothing(text: &[u8]) -> bool {
     })
 }
 
-fn alarms(text: &[u8]) -> Alarms {
+pub(crate) fn alarms(text: &[u8]) -> Alarms {
     match text.contains(&b'{').then(|| serde_json::from_slice(text)) {
         Some(Ok(value)) => alarms_of_json(&value),
         _ => alarms_of_list(text),
@@ -255,13 +259,16 @@ fn alarms_of_list(text: &[u8]) -> Alarms {
 }
 
 /// An object's key may name an alarm, whose value then says whether it is on.
+pub(crate) fn alarms_under(named: Alarms, given: Alarms) -> Alarms {
+    match given.is_empty() || named.is_empty() {
+        true => given,
+        false => given.each().filter(|it| *it != Alarms::OTHER).fold(named, Alarms::union),
+    }
+}
+
 fn alarms_of_json(value: &Value) -> Alarms {
     let member = |(key, value): (&String, &Value)| {
-        let (named, given) = (Alarms::named_in(key.as_bytes()), alarms_of_json(value));
-        match given.is_empty() || named.is_empty() {
-            true => given,
-            false => given.each().filter(|it| *it != Alarms::OTHER).fold(named, Alarms::union),
-        }
+        alarms_under(Alarms::named_in(key.as_bytes()), alarms_of_json(value))
     };
     match value {
         Value::Object(members) => members.iter().map(member).fold(Alarms::NONE, Alarms::union),

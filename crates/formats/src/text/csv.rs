@@ -348,10 +348,15 @@ impl Layout {
         }
     }
 
+    /// Whether a column is no field's, and so may hold any text.
+    fn is_free(&self, at: usize) -> bool {
+        Field::ALL.iter().all(|it| self.mapping.column(*it) != Some(at))
+    }
+
     /// Which cell of a misshapen row is its alarm: the one so far from its start, or from its end.
     /// That is unknown if a column of free text may have put a word there.
     fn sure_place(&self, record: &Record, [from_start, from_end]: [usize; 2]) -> Option<usize> {
-        let is_free = |at| Field::ALL.iter().all(|it| self.mapping.column(*it) != Some(at));
+        let is_free = |at| self.is_free(at);
         let Some(own) = record.get(from_start) else {
             return (!is_free(from_end)).then_some(from_end);
         };
@@ -388,7 +393,16 @@ impl Layout {
         let Some(alarm) = named.or(sure.filter(is_word)) else { return rows.refuse(fault) };
         let mut fields = Fields::pick(&self.mapping, cell);
         fields.set(Field::Alarm, alarm);
+        // A list without quotes fills the cells between the two places, but so may free text.
+        let spilled = record.get(at..=places[1]).into_iter().flatten();
+        let spilled = spilled.map(|it| Alarms::named_in(it)).fold(Alarms::NONE, Alarms::union);
+        let has_free_text = (0..self.names.len()).any(|it| self.is_free(it));
+        let doubts_sos = spilled.contains(Alarms::SOS) && !fields.alarms().contains(Alarms::SOS);
+        if !has_free_text || doubts_sos {
+            fields.add_alarms(spilled);
+        }
         let is_known = sure.filter(is_named).is_some()
+            && !(has_free_text && doubts_sos)
             && column(Field::Vehicle) < column(Field::Time)
             && !is_nothing(fields.vehicle())
             && !is_rounded_id(fields.vehicle())

@@ -94,6 +94,48 @@ fn a_parquet_column_may_be_a_list_of_them() {
     );
 }
 
+/// A Parquet file of one row. Each leaf of `fields` is required or repeated, and has one text.
+fn nested(fields: &str, leaves: &[&str]) -> Vec<u8> {
+    let usual = ["vehicle", "time", "lat", "lon"].map(|it| format!("required binary {it};"));
+    let schema = parse_message_type(&format!("message fixes {{ {} {fields} }}", usual.concat()));
+    let mut file = Vec::new();
+    let mut writer =
+        SerializedFileWriter::new(&mut file, schema.unwrap().into(), Default::default()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    for text in ["a", "1780315200", "1", "2"].iter().chain(leaves) {
+        let mut column = group.next_column().unwrap().unwrap();
+        let typed = column.typed::<ByteArrayType>();
+        let level = typed.get_descriptor().max_def_level();
+        typed.write_batch(&[(*text).into()], Some(&[level]), Some(&[0])).unwrap();
+        column.close().unwrap();
+    }
+    group.close().unwrap();
+    writer.close().unwrap();
+    file
+}
+
+#[test]
+fn a_parquet_struct_of_alarms_means_what_a_json_object_does() {
+    let flags = "{ required binary sos; required binary tow; }";
+    let (one, many) =
+        (format!("required group alarm {flags}"), format!("repeated group alarms {flags}"));
+    let both = "required binary alarm; required group alarms { repeated binary element; }";
+    let named = ReadOptions { alarm_column: Some("alarm".into()), ..ReadOptions::default() };
+    for (fields, leaves, options, expected) in [
+        (&*one, ["true", "false"], &ReadOptions::default(), "sos"),
+        (&one, ["0", "0"], &ReadOptions::default(), ""),
+        (&one, ["1", "0"], &named, "sos"),
+        (&many, ["false", "true"], &ReadOptions::default(), "tow"),
+        (both, ["door", "sos"], &ReadOptions::default(), "sos|door"),
+    ] {
+        let rows = read(nested(fields, &leaves), options).unwrap().0;
+        assert_eq!(rows[0].1.alarms, Alarms::parse(expected.as_bytes()), "{fields}");
+    }
+    let map = "required group alarm (MAP) { repeated group key_value { required binary key; required binary value; } }";
+    let refusal = read(nested(map, &["tow", "false"]), &ReadOptions::default()).unwrap_err();
+    assert!(refusal.to_string().contains("alarm holds a map"), "{refusal}");
+}
+
 #[test]
 fn the_alarm_of_a_misshapen_row_is_kept_if_its_vehicle_is_sure_and_else_said_to_be_lost() {
     let fate = |format, body: &str| {
@@ -136,6 +178,10 @@ fn a_misshapen_row_takes_no_word_of_another_column_for_its_alarm() {
         ("alarm,note", "sos,accident, A7 closed", kept(b"sos")),
         ("note,alarm", "A7 closed,accident,sos", kept(b"sos")),
         ("cargo,alarm,note", "general,sos", kept(b"sos")),
+        ("alarm", "door,sos", kept(b"door,sos")),
+        ("alarm,speed", "door,tow,sos,12", kept(b"door,tow,sos")),
+        ("alarm,note", "door,sos,hello", lost(b"door,sos")),
+        ("note,alarm", "hello,sos,door", lost(b"door,sos")),
     ] {
         let body = format!("vehicle,time,lat,lon,{names}\na,{NOON_MS},51,9.5,{cells}\n");
         let parsed = parse(BodyFormat::Csv, body.as_bytes(), &ReadOptions::default()).unwrap();

@@ -154,3 +154,33 @@ fn a_fill_value_among_exact_floats_costs_only_its_row() {
     let (rows, tally) = read(file, &ReadOptions::default()).unwrap();
     assert_eq!((rows.len(), tally.refused()), (2, 1));
 }
+
+#[test]
+fn a_float_that_is_no_number_names_no_vehicle() {
+    for (id, cause) in [(f64::INFINITY, "vehicle is a"), (f64::NAN, "empty")] {
+        for kind in ["float", "double"] {
+            let refusal = read(floats(kind, &[[id, 90.0, 91.0]]), &ReadOptions::default());
+            let refusal = refusal.expect_err(cause).to_string();
+            assert!(refusal.contains(cause), "{refusal}");
+        }
+    }
+}
+
+#[test]
+fn a_row_whose_place_is_too_coarse_keeps_its_alarm() {
+    let place = half::f16::from_f32(52.5).to_le_bytes();
+    let row = of_bytes(&[
+        ("vehicle", "DECIMAL(2,0)", &[7]),
+        ("time", "DECIMAL(18,3)", &NOON_MS.to_be_bytes()),
+        ("lat", "FLOAT16", &place),
+        ("lon", "FLOAT16", &place),
+        ("alarm", "DECIMAL(2,0)", &[1]),
+    ]);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, row).unwrap();
+    let options = ReadOptions { keeps_unplaced: true, ..ReadOptions::default() };
+    let mut reader = convoy_formats::file::open(file.path(), &options).unwrap();
+    reader.by_ref().for_each(drop);
+    let alarm = Fix::unplaced(Some(NOON_MS), convoy_core::Alarms::OTHER);
+    assert_eq!(reader.take_unplaced(), [("7".into(), alarm)]);
+}

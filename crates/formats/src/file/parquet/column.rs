@@ -82,6 +82,23 @@ enum Cell {
     List(Vec<Cell>),
 }
 
+impl Cell {
+    /// A float's value, and the digits and bits of its type.
+    fn float(&self) -> Option<(f64, u32, u8)> {
+        match *self {
+            Self::Half(value) => Some((value.into(), f16::MANTISSA_DIGITS, 16)),
+            Self::Float(value) => Some((value.into(), f32::MANTISSA_DIGITS, 32)),
+            Self::Double(value) => Some((value, f64::MANTISSA_DIGITS, 64)),
+            _ => None,
+        }
+    }
+
+    /// Tables write NaN for a missing value.
+    fn or_null(self) -> Self {
+        if self.float().is_some_and(|it| it.0.is_nan()) { Self::Null } else { self }
+    }
+}
+
 pub(super) struct Cells {
     cells: Vec<Cell>,
     meaning: Meaning,
@@ -120,12 +137,14 @@ impl Column {
             Int96ColumnReader(reader) => {
                 read(reader, wanted, |v: Int96| Cell::Integer(v.to_micros()))
             }
-            FloatColumnReader(reader) => read(reader, wanted, Cell::Float),
-            DoubleColumnReader(reader) => read(reader, wanted, Cell::Double),
+            FloatColumnReader(reader) => read(reader, wanted, |v| Cell::Float(v).or_null()),
+            DoubleColumnReader(reader) => read(reader, wanted, |v| Cell::Double(v).or_null()),
             ByteArrayColumnReader(reader) => read(reader, wanted, Cell::Bytes),
             FixedLenByteArrayColumnReader(reader) => {
                 read(reader, wanted, |v| match (self.meaning, v.data()) {
-                    (Meaning::Half, &[low, high]) => Cell::Half(f16::from_le_bytes([low, high])),
+                    (Meaning::Half, &[low, high]) => {
+                        Cell::Half(f16::from_le_bytes([low, high])).or_null()
+                    }
                     _ => Cell::Bytes(v.into()),
                 })
             }
@@ -160,6 +179,14 @@ fn read<T: DataType>(
 }
 
 impl Cells {
+    pub fn of_texts(texts: impl Iterator<Item = Option<String>>) -> Self {
+        let cell = |text: String| Cell::Bytes(text.into_bytes().into());
+        Self {
+            cells: texts.map(|it| it.map_or(Cell::Null, cell)).collect(),
+            meaning: Meaning::Plain,
+        }
+    }
+
     pub fn is_null(&self, at: usize) -> bool {
         matches!(self.cells[at], Cell::Null)
     }
@@ -170,13 +197,8 @@ impl Cells {
 
     /// The width of a float that is so large that it may have lost whole units.
     pub fn coarse_float_bits(&self, at: usize) -> Option<u8> {
-        let (value, digits, bits) = match self.cells[at] {
-            Cell::Half(value) => (value.into(), f16::MANTISSA_DIGITS, 16),
-            Cell::Float(value) => (value.into(), f32::MANTISSA_DIGITS, 32),
-            Cell::Double(value) => (value, f64::MANTISSA_DIGITS, 64),
-            _ => return None,
-        };
-        (value.is_finite() && value.abs() >= (1u64 << digits) as f64).then_some(bits)
+        let (value, digits, bits) = self.cells[at].float()?;
+        (value.abs() >= (1u64 << digits) as f64).then_some(bits)
     }
 
     /// A double times `scale`, rounded, unless it is so near a tie that its digits must decide.

@@ -3,6 +3,7 @@
 //! Columns are found by name, as in CSV. A row of ordinary typed values becomes a fix directly. Any
 //! other row is turned into text, and so gets the meaning and the refusals of the text formats.
 
+mod alarms;
 mod column;
 mod joined;
 
@@ -13,9 +14,9 @@ use convoy_core::{Fix, Millis, Point};
 use indicatif::ProgressBar;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
-use parquet::schema::types::ColumnDescriptor;
 use rayon::prelude::*;
 
+use self::alarms::Nest;
 use self::column::{Cells, Column};
 use super::Table;
 use crate::refusal::{Cause, Fault};
@@ -27,11 +28,13 @@ const RUN_ROWS: usize = 8192;
 pub(super) struct ParquetFile {
     file: SerializedFileReader<File>,
     options: ReadOptions,
+    /// Those that `mapping` counts.
+    names: Vec<String>,
     mapping: Mapping,
     chosen: Chosen,
     next_group: usize,
     /// The current row group's reader for each field and then each mark, and how many rows they have left.
-    columns: Vec<Option<Column>>,
+    columns: Vec<Option<Reader>>,
     rows_left: usize,
     progress: ProgressBar,
 }
@@ -42,13 +45,9 @@ fn guarded<T>(work: impl FnOnce() -> parquet::errors::Result<T>) -> Result<T> {
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(damaged).map_err(Error::unreadable)
 }
 
-/// The path of a list's elements goes on past its name, as in `alarms.list.element`. Only alarms may be a list.
-fn name_of(column: &ColumnDescriptor, options: &ReadOptions) -> String {
-    let parts = column.path().parts();
-    let mut outer = (1..parts.len()).map(|count| parts[..count].join("."));
-    let list =
-        outer.find(|it| column.max_rep_level() > 0 && Field::Alarm.fit(it, options).is_some());
-    list.unwrap_or_else(|| column.path().string())
+enum Reader {
+    Leaf(Box<Column>),
+    Nest(Nest),
 }
 
 impl ParquetFile {
@@ -61,13 +60,14 @@ impl ParquetFile {
             return Err(Error::Unreadable(cause.into()));
         }
         let schema = file.metadata().file_metadata().schema_descr();
-        let names = Vec::from_iter(schema.columns().iter().map(|it| name_of(it, options)));
+        let names = alarms::names(schema, options);
         let mapping = Mapping::new(&names, options, true);
         mapping.check(&names, options).map_err(Error::Unreadable)?;
         let (options, chosen) = (options.clone(), mapping.chosen(&names));
         Ok(Self {
             file,
             options,
+            names,
             mapping,
             chosen,
             next_group: 0,
@@ -85,22 +85,25 @@ impl ParquetFile {
             }
             let group = self.file.get_row_group(self.next_group)?;
             let has_zone = self.options.time_zone.is_some();
-            let alarms = self.mapping.column(Field::Alarm);
-            let open = |at: Option<_>| {
-                at.map(|it| Column::new(&*group, it, has_zone, at == alarms)).transpose()
+            let open = |(field, at): (Field, usize)| match at < group.num_columns() {
+                true => Column::new(&*group, at, has_zone, field == Field::Alarm)
+                    .map(|it| Reader::Leaf(it.into())),
+                false => Nest::new(&*group, &self.names[at], &self.options).map(Reader::Nest),
             };
-            let marks = self.mapping.marks.iter().map(|mark| Some(mark.column));
-            let wanted =
-                Field::ALL.map(|field| self.mapping.column(field)).into_iter().chain(marks);
-            self.columns = wanted.map(open).collect::<parquet::errors::Result<_>>()?;
+            let marks = self.mapping.marks.iter().map(|mark| Some((mark.field, mark.column)));
+            let fields = Field::ALL.map(|field| Some((field, self.mapping.column(field)?)));
+            let opened = fields.into_iter().chain(marks).map(|it| it.map(open).transpose());
+            self.columns = opened.collect::<parquet::errors::Result<_>>()?;
             self.rows_left = group.metadata().num_rows().try_into()?;
             self.progress.inc(group.metadata().compressed_size() as u64);
             self.next_group += 1;
         }
         let rows = self.rows_left.min(RUN_ROWS);
         self.rows_left -= rows;
-        let read = |column: &mut Option<Column>| {
-            column.as_mut().map(|column| column.read(rows)).transpose()
+        let read = |reader: &mut Option<Reader>| match reader {
+            Some(Reader::Leaf(column)) => column.read(rows).map(Some),
+            Some(Reader::Nest(nest)) => nest.read(rows).map(Some),
+            None => Ok(None),
         };
         let cells = self.columns.iter_mut().map(read).collect::<parquet::errors::Result<_>>()?;
         Ok(Some(Run { cells, rows }))
@@ -152,7 +155,10 @@ impl Run {
                     }
                     match rounded.or_else(|| self.rounded_date(at, &fields, options)) {
                         Some(fault) => rows.refuse_losing(fields.alarms(), fault),
-                        None => rows.add(&fields, options, unit),
+                        None => match self.rounded_place(at) {
+                            Some(fault) => rows.refuse_of(&fields, options, fault),
+                            None => rows.add(&fields, options, unit),
+                        },
                     }
                 }
             }
@@ -162,13 +168,8 @@ impl Run {
     }
 
     /// The fault of a row whose ID or time is a float too large to be exact. What a 64-bit float
-    /// loses of a time is under a microsecond. A 16-bit float may put a position kilometres off.
+    /// loses of a time is under a microsecond.
     fn rounded(&self, at: usize) -> Option<Fault> {
-        let is_half =
-            |it: &Field| self.cells[*it as usize].as_ref().is_some_and(|it| it.is_half(at));
-        if let Some(field) = [Field::Lat, Field::Lon].into_iter().find(is_half) {
-            return Some(Cause::CoarseFloat(field, 16).at(b""));
-        }
         [Field::Vehicle, Field::Time, Field::Received].into_iter().find_map(|field| {
             let bits = self.cells[field as usize].as_ref()?.coarse_float_bits(at)?;
             (bits < 64 || field == Field::Vehicle).then(|| Cause::CoarseFloat(field, bits).at(b""))
@@ -184,6 +185,14 @@ impl Run {
         dates.into_iter().for_each(|field| undated.set(field, b""));
         let counts = fields.fix_time(options).ok() != undated.fix_time(options).ok();
         counts.then(|| Cause::CoarseFloat(Field::Date, bits).at(b""))
+    }
+
+    /// A 16-bit float may put a position kilometres off.
+    fn rounded_place(&self, at: usize) -> Option<Fault> {
+        let is_half =
+            |it: &Field| self.cells[*it as usize].as_ref().is_some_and(|it| it.is_half(at));
+        let field = [Field::Lat, Field::Lon].into_iter().find(is_half)?;
+        Some(Cause::CoarseFloat(field, 16).at(b""))
     }
 
     fn typed(&self, at: usize, options: &ReadOptions) -> Option<(Fix, Millis)> {
