@@ -10,6 +10,6 @@ State: fixed, for a restore on that drill's machines
 
 **Fix.** A restore repeats every revocation in its nodes' journals, and writes it down as its own. The warning has gone.
 
-**Test.** `a_token_that_a_drill_has_revoked_stays_revoked_…`, in `simulation/compaction/restored.rs`.
+**Test.** `a_token_that_a_drill_has_revoked_stays_revoked_…`, in `simulation/compaction/restored.rs`. It fails on both seeds if `keep_drills_revocations` is not called.
 
 **Cost.** A token that was revoked as a trial must be issued anew. A drill on other machines still binds nobody, since it may run beside its original.

@@ -1,6 +1,6 @@
 # N370: a restore deletes history that a later `retain` has said to keep
 
-State: partly fixed
+State: fixed, if the store or a machine of the restore has the order
 
 **Found by** a developer (a model), by reading, and then shown on the real programs.
 
@@ -11,10 +11,17 @@ State: partly fixed
 **Fix.** The order is written to the journals, with its slice. A restored control log takes the longest period that was ordered since its backup, for fixes and for alerts.
 A shorter one is not repeated, on purpose: it may be the mistake that the restore is to undo, and the operator can give it again.
 
-**Tests.** `tests/known-bugs/cluster/fixed/N370-*.py`, seen to fail, and `a_restore_takes_a_longer_period_…` in `simulation/compaction/restored.rs`.
+The first fix read the journals once, and left out drills. Now (`node/src/history/periods.rs`):
 
-**Cost.** A new name in `journal/`, which 0.6.0 ignores, and a new call, 138. `retain` waits up to 2 s for a silent node or store.
+- An earlier drill's order counts if it is on the restore's machines. A drill on other machines binds nobody, since it may run beside its original.
+- A period is weighed whenever it is heard: from a store that was down or not set, or from a node that joins later.
+- Each is weighed once, and written down as such. That also hands a drill's order on to later restores. None is weighed after the restore's own order for that kind.
+- While the store may hide an order, no time counts towards retention. Otherwise the history would be gone before the order was heard.
 
-**Limits.** The journals are read once, so that a later order stands. On new machines whose store is down or not set, the backup's period holds, as it does for an order on 0.6.0.
-A stale control log still loses the orders that it has missed.
-A restore also forgets one that an earlier drill gave before `take-over`: `tests/known-bugs/open/N370-*.py`.
+**Tests.** Both `tests/known-bugs/cluster/fixed/N370-*.py`. In `simulation/compaction/restored.rs`: `a_restore_takes_a_longer_period_…` (two), `a_drills_longer_period_…` and `nothing_expires_before_a_restore_…`. All were seen to fail.
+
+**Cost.** Two new names in `journal/`, which 0.6.0 ignores, and a new call, 138. `retain` waits up to 2 s for a silent node or store, and so does a restore that has a period to weigh.
+History is kept longer by the time that a restore has waited for its store, unless `trust-clock` is given afterwards.
+
+**Limits.** Without the store or any machine that took the order, the backup's period holds ([N128](N128-restore-on-retired-machines.md)), as it does for an order on 0.6.0.
+It also holds until a late node joins, or until a store is set that the backup does not refer to. A stale control log still loses the orders that it has missed, as the runbook says.

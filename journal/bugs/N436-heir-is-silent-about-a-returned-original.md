@@ -1,13 +1,15 @@
 # N436: after `take-over`, the new owner's status does not say that the original is back
 
-State: open. No fix has been tried.
+State: fixed
 
 **Found by** an independent tester (a model). 0.6.0 has it too.
 
-**How it shows.** The original says so within seconds. The new owner says `no problems` while both run. Nothing is deleted wrongly.
+**How it showed.** The original said so within seconds. The new owner said `no problems` while both ran. Nothing was deleted wrongly.
 
-**Cause,** by reading. The rival's lease is read only before an object is deleted (`require_ownership` in `node/src/history/takeover.rs`).
+**Cause.** The rival's lease was read only before an object was deleted.
 
-**Likely fix.** Look for it in the control log's `Heir::follow` too.
+**Fix.** The control log's leader also reads it every 10 s (`watch_rivals` in `node/src/history/takeover.rs`).
 
-**Test.** `tests/known-bugs/open/N436-heir-is-silent-about-a-returned-original.py`, an expected failure.
+**Tests.** `an_owner_with_nothing_to_delete_…` in `simulation/compaction/restored.rs`, seen to fail, and `tests/known-bugs/cluster/fixed/N436-*.py`, which was an expected failure.
+
+**Cost.** After a takeover, one small read of the store every 10 s for each former owner.

@@ -81,6 +81,19 @@ pub struct Period {
     pub seconds: u64,
 }
 
+impl Period {
+    fn name(self) -> String {
+        let kind = if self.of_fixes { "fixes" } else { "alerts" };
+        format!("{kind}.{}.{}", self.slice, self.seconds)
+    }
+
+    fn parse(parts: &[&str]) -> Option<Self> {
+        let [kind @ ("fixes" | "alerts"), slice, seconds] = *parts else { return None };
+        let (slice, seconds) = (slice.parse().ok()?, seconds.parse().ok()?);
+        Some(Self { slice, of_fixes: kind == "fixes", seconds })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum JournalEntry {
     Erased(Record),
@@ -92,9 +105,11 @@ pub enum JournalEntry {
     Fenced,
     /// The one entry that is not empty. It holds the latest [`Statement`].
     Statement,
-    /// Only the control log has these and the next.
+    /// Only the control log has these and the rest.
     Revoked(Revocation),
     Retained(Period),
+    /// A restore has held another timeline's period against its own, and kept the longer.
+    Weighed(Period),
 }
 
 impl JournalEntry {
@@ -106,10 +121,8 @@ impl JournalEntry {
             Self::Fenced => "fenced".into(),
             Self::Statement => "statement".into(),
             Self::Revoked(it) => format!("revoked.{}.{:032x}", it.expires_ms, it.digest),
-            Self::Retained(it) => {
-                let kind = if it.of_fixes { "fixes" } else { "alerts" };
-                format!("retained.{kind}.{}.{}", it.slice, it.seconds)
-            }
+            Self::Retained(it) => format!("retained.{}", it.name()),
+            Self::Weighed(it) => format!("weighed.{}", it.name()),
         };
         format!("{timeline:016x}.{rest}")
     }
@@ -132,11 +145,8 @@ impl JournalEntry {
                 expires_ms: expires_ms.parse().ok()?,
                 digest: u128::from_str_radix(digest, 16).ok()?,
             }),
-            ["retained", kind @ ("fixes" | "alerts"), slice, seconds] => Self::Retained(Period {
-                slice: slice.parse().ok()?,
-                of_fixes: kind == "fixes",
-                seconds: seconds.parse().ok()?,
-            }),
+            ["retained", ..] => Self::Retained(Period::parse(&parts[2..])?),
+            ["weighed", ..] => Self::Weighed(Period::parse(&parts[2..])?),
             ["owner"] => Self::Owner,
             ["fenced"] => Self::Fenced,
             ["statement"] => Self::Statement,
@@ -194,6 +204,25 @@ pub struct Fork {
     pub version: u64,
     /// The last slice that they share. Backups of releases up to 0.6.0 do not tell it.
     pub slice: Option<Slice>,
+}
+
+impl Fork {
+    /// The periods that other timelines have had since the backup, and that the restore has yet to weigh.
+    /// An order of its own is later than those, and stands.
+    pub fn unweighed_periods(&self, journal: &Journal) -> BTreeSet<Period> {
+        let is_settled = |period: &Period| {
+            let mut own = journal.iter().filter(|(timeline, _)| *timeline == self.restore);
+            own.any(|(_, entry)| match entry {
+                JournalEntry::Retained(it) => it.of_fixes == period.of_fixes,
+                _ => *entry == JournalEntry::Weighed(*period),
+            })
+        };
+        let periods = journal.iter().filter_map(|(_, entry)| match *entry {
+            JournalEntry::Retained(it) | JournalEntry::Weighed(it) => Some(it),
+            _ => None,
+        });
+        periods.filter(|it| Some(it.slice) >= self.slice && !is_settled(it)).collect()
+    }
 }
 
 impl Catalog {
@@ -356,9 +385,26 @@ mod tests {
         let replayed = Erasure::from(record);
         assert_eq!((replayed.named(), replayed.record()), (None, erasure.record()));
         assert!(replayed.is_of(b"truck-7") && !replayed.is_of(b"truck-70"));
-        let period = JournalEntry::Retained(Period { slice: 7, of_fixes: false, seconds: 600 });
-        assert_eq!(JournalEntry::parse(&period.file_name(1)), Some((1, period)));
+        let period = Period { slice: 7, of_fixes: false, seconds: 600 };
+        for entry in [JournalEntry::Retained(period), JournalEntry::Weighed(period)] {
+            assert_eq!(JournalEntry::parse(&entry.file_name(1)), Some((1, entry)));
+        }
         assert_eq!(["", "notes", "ab.erased.x.1"].map(JournalEntry::parse), [None; 3]);
+    }
+
+    #[test]
+    fn a_restore_weighs_each_later_period_once_and_none_against_an_order_of_its_own() {
+        use JournalEntry::{Retained, Weighed};
+        let fork = Fork { parent: 1, restore: 3, version: 0, slice: Some(10) };
+        let [early, fixes, alerts, own] = [(9, true), (10, true), (11, false), (12, false)]
+            .map(|(slice, of_fixes)| Period { slice, of_fixes, seconds: 0 });
+        let mut journal =
+            Journal::from([(1, Retained(early)), (1, Retained(fixes)), (2, Weighed(alerts))]);
+        assert_eq!(fork.unweighed_periods(&journal), [fixes, alerts].into());
+        journal.insert((3, Retained(own)));
+        assert_eq!(fork.unweighed_periods(&journal), [fixes].into());
+        journal.insert((3, Weighed(fixes)));
+        assert_eq!(fork.unweighed_periods(&journal), [].into());
     }
 
     #[test]

@@ -200,8 +200,11 @@ impl State {
 }
 
 impl ControlCopy {
-    /// Logs a span of real time for which this copy has led.
+    /// Logs a span of real time for which this copy has led. None counts while the period is in doubt.
     pub async fn tally(&self, node: &ControlNode, ran: Duration, is_confirmed: bool) -> Result<()> {
+        let is_in_doubt = node.histories.of(CONTROL)?.may_lack_a_period(&node.histories);
+        let (ran, is_confirmed) =
+            if is_in_doubt { (Duration::ZERO, false) } else { (ran, is_confirmed) };
         let (charter, voters) = (node.known_charter()?, self.replica.state().voters);
         let wall_ms = node.agreed_wall_ms(&voters);
         let now_ms = charter.clock_ms(wall_ms.ok_or_else(|| unavailable("the time is unknown"))?);

@@ -300,7 +300,9 @@ impl Heir<'_> {
     pub(super) async fn learn(&self, stored: &Stored<'_>, journal: &Journal) -> Result<bool> {
         let lineage = self.history.catalog().lineage.clone();
         let authors = authors(&lineage, journal, stored.own);
-        self.replay(journal, |it| *it == stored.own || authors.contains(it)).await?;
+        let binds = |it: &Timeline| *it == stored.own || authors.contains(it);
+        self.replay(journal, binds).await?;
+        self.learn_periods(journal.iter().copied().filter(|it| binds(&it.0)).collect()).await?;
         self.edit(|catalog| {
             let mut lineage = catalog.lineage.clone();
             lineage.unheard.retain(|&it, &mut bound_ms| {

@@ -18,6 +18,7 @@ pub mod logs;
 mod loss;
 pub mod machine;
 pub mod missed;
+mod periods;
 pub mod read;
 mod recall;
 pub mod remote;
@@ -168,6 +169,7 @@ enum Job {
     DiskJournal,
     RemoteCheck,
     Journal,
+    Rivals,
     Compaction,
     Remote,
 }
@@ -323,6 +325,7 @@ impl History {
             journal::keep(&node, &self),
             lineage::run(&node, &self, &replica),
             recall::run(&node, &self, &replica),
+            takeover::watch_rivals(&node, &self, &replica),
         );
     }
 }

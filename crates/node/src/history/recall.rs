@@ -96,7 +96,14 @@ pub(super) struct Heard {
     pub(super) disks: BTreeMap<Address, Journal>,
     pub(super) has_store: bool,
     /// What the timelines that have a say in this one have written, there or in the store.
-    pub(super) binding: Journal,
+    binding: Journal,
+}
+
+impl Heard {
+    /// What binds, and what drills have written on those disks.
+    pub(super) fn with_drills(&self) -> Journal {
+        self.disks.values().flatten().chain(&self.binding).copied().collect()
+    }
 }
 
 impl Heir<'_> {
@@ -151,14 +158,21 @@ impl Heir<'_> {
     }
 }
 
-/// Tells a log's leader to go on without what a silent store may have. The reply says if it had waited.
+/// Tells a log's leader to go on without what a silent store may have.
 #[derive(Serialize, Deserialize)]
 pub struct ForgoStore(pub(super) GroupId);
 
-impl Call for ForgoStore {
-    type Reply = bool;
+#[derive(Serialize, Deserialize)]
+pub struct Forgone {
+    pub(super) has_waited: bool,
+    /// The log was never restored, or has taken over already.
+    pub(super) is_owner: bool,
+}
 
-    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<bool> {
+impl Call for ForgoStore {
+    type Reply = Forgone;
+
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<Forgone> {
         let (history, own) = (&*node.of(self.0)?, node.view()?.cluster);
         let replica = &*node.replica(self.0).ok_or(Fault::Elsewhere(None))?;
         replica.read_barrier().await?;
@@ -169,6 +183,7 @@ impl Call for ForgoStore {
             lineage.unheard.remove(&own).map(|_| Edit::Lineage(lineage))
         })
         .await?;
-        Ok(has_waited)
+        let is_owner = history.is_resumed(node) && !history.catalog().lineage.is_drill();
+        Ok(Forgone { has_waited, is_owner })
     }
 }

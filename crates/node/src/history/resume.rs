@@ -18,7 +18,6 @@ use tokio::time::timeout;
 use super::HistoryNode;
 use super::journal::{ReadJournal, Stored, founded_as};
 use super::lineage::{Heir, RESTORED_NOTE, SLICE_NOTE, authors, has_taken_over};
-use super::logs::RetainAgain;
 use super::read::{HEAD_START, holders};
 use crate::codec::{decode, encode};
 use crate::rpc::{Call, Result, Tagged, unavailable};
@@ -130,12 +129,8 @@ impl Heir<'_> {
                 // Alerts need this log, so only the tokens wait for the store.
                 let holders = holders(node, group)?;
                 let heard = self.recall(&lineage, &holders).await?;
-                let periods = Vec::from_iter(heard.binding.iter().filter_map(|it| match it.1 {
-                    JournalEntry::Retained(it) if Some(it.slice) >= fork.slice => Some(it),
-                    _ => None,
-                }));
-                if !periods.is_empty() {
-                    node.ask(CONTROL, &RetainAgain(periods)).await?;
+                if !is_old {
+                    self.weigh_periods(fork, heard.with_drills()).await?;
                 }
                 lineage.unheard.retain(|&it, _| {
                     let vouching = heard.disks.values().filter(|disk| has_all_since(disk, it, 0));
@@ -226,7 +221,9 @@ impl Heir<'_> {
             (&left[..left.len().min(ASKED_AT_ONCE)], ReadJournal(self.history.group));
         if is_control {
             if !some.is_empty() {
-                asked.extend(self.recall(&lineage, some).await?.disks.into_keys());
+                let heard = self.recall(&lineage, some).await?;
+                self.learn_periods(heard.with_drills()).await?;
+                asked.extend(heard.disks.into_keys());
             }
             return Ok(left.iter().all(|at| asked.contains(at)));
         }

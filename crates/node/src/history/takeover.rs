@@ -1,7 +1,7 @@
 //! The order that makes a restored cluster the owner of its original's objects.
 //!
 //! A running cluster keeps changing its lease in the store. So the order watches the lease stand
-//! still, and the new owner looks again before each deletion. It also leaves a fence, at which an
+//! still, and the new owner keeps looking, and looks before each deletion. It also leaves a fence, at which an
 //! original that is started later stops deleting.
 //!
 //! The new owner deletes every object that it does not list. If one may hold history that it lacks,
@@ -14,20 +14,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::Millis;
 use convoy_history::{Catalog, Edit, JournalEntry, Leases, Lineage, Segment, Statement, Timeline};
-use convoy_replica::GroupId;
+use convoy_replica::{GroupId, Replica};
 use convoy_service::{Descent, ServiceError};
 use futures::future::try_join_all;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::History;
-use super::HistoryNode;
 use super::bucket::ask;
-use super::journal::{RENEWAL_PAUSE, Stored, founded_as, read_lease, spread};
+use super::journal::{RENEWAL_PAUSE, Stored, read_lease, spread};
 use super::lineage::{FENCED, Heir, authors, descent};
 use super::recall::ForgoStore;
-use super::remote::{Survey, file_name, of_logs_from, survey};
+use super::remote::{INTERVAL, Survey, file_name, of_logs_from, survey};
+use super::{History, HistoryNode, Job};
 use crate::RemoteStore;
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::topology::CONTROL;
@@ -125,9 +124,17 @@ async fn go_on_without_store(node: &HistoryNode, fault: Fault) -> Result<()> {
              so give the order again later: {fault}"
         ));
     }
-    // A cluster that was never restored has nothing else to take over.
-    let is_done = waited?.contains(&true) && view.cluster == founded_as(node)?;
-    if is_done { Ok(()) } else { Err(fault) }
+    let logs = waited?;
+    if !logs.iter().any(|it| it.has_waited) {
+        return Err(fault);
+    }
+    if logs.iter().all(|it| it.is_owner) {
+        return Ok(());
+    }
+    rejected(format!(
+        "this cluster no longer waits for the store, but could not take over the objects, so give \
+         the order again later: {fault}"
+    ))
 }
 
 fn store(node: &HistoryNode) -> Result<&RemoteStore> {
@@ -256,12 +263,36 @@ async fn require_ownership(node: &HistoryNode, stored: &Stored<'_>, leases: &Lea
     if stored.is_fenced().await? {
         return Err(unavailable(FENCED));
     }
-    match find_running(node, leases).await? {
-        Some(rival) => Err(unavailable(format!(
-            "the cluster {rival:016x} has run since this one took over its objects, so none is \
-             deleted. Stop it, and give `convoy admin take-over` again"
-        ))),
-        None => Ok(()),
+    find_running(node, leases).await?.map_or(Ok(()), |rival| Err(has_returned(rival)))
+}
+
+fn has_returned(rival: Timeline) -> Fault {
+    unavailable(format!(
+        "the cluster {rival:016x} has run since this one took over its objects, so none is \
+         deleted. Stop it, and give `convoy admin take-over` again"
+    ))
+}
+
+/// Has the control log's leader tell of a rival that runs again, though there is nothing to delete.
+pub(super) async fn watch_rivals(node: &HistoryNode, history: &History, replica: &Replica) {
+    if history.group != CONTROL {
+        return;
+    }
+    let (mut watched, mut due) = (None, Instant::now());
+    loop {
+        let taken = history.catalog().lineage.taken.clone().filter(|_| replica.state().leading);
+        if taken != watched {
+            (watched, due) = (taken, Instant::now());
+            history.note_trouble(Job::Rivals, None);
+        }
+        if let Some(leases) = watched.as_ref().filter(|_| due <= Instant::now()) {
+            // Other jobs tell of a store that does not answer.
+            if let Ok(Ok(rival)) = timeout(RENEWAL_PAUSE, find_running(node, leases)).await {
+                history.note_trouble(Job::Rivals, rival.map(|it| has_returned(it).to_string()));
+            }
+            due = Instant::now() + RENEWAL_PAUSE;
+        }
+        node.next_tick(INTERVAL).await;
     }
 }
 

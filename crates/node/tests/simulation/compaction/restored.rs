@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use convoy_core::evidence::Ask;
 use convoy_core::{Fix, FixBatch, Point, Verdict};
-use convoy_history::{Erasure, JournalEntry, Statement};
+use convoy_history::{Erasure, JournalEntry, Period, Statement};
 use convoy_node::RemoteStore;
 use convoy_replica::sim::DiskImage;
 use convoy_service::{ClusterStatus, Order, Service};
@@ -86,6 +86,16 @@ impl Story {
         cluster
     }
 
+    /// Restarts each node of a restore with the store.
+    async fn set_store(&self, cluster: &Arc<Cluster>) {
+        for (index, server) in cluster.servers.iter().enumerate() {
+            cluster.stop(index).await;
+            let store = RemoteStore { objects: self.store.clone(), after_ms: 300_000 };
+            *server.other_store.lock() = Some(store);
+            cluster.start(index).await;
+        }
+    }
+
     /// The keys of a timeline's objects.
     async fn keys_of(&self, timeline: &str) -> Vec<String> {
         let all = self.store.list(Some(&timeline.into()));
@@ -114,6 +124,15 @@ fn replace_data(cluster: &Cluster, server: usize, image: &DiskImage) -> Vec<Stri
         mounted.create(path).unwrap();
     }
     kept
+}
+
+/// Leaves an entry of the first timeline on an empty disk.
+fn write_in_journal(cluster: &Cluster, server: usize, log: &str, entry: JournalEntry) {
+    let founder = &cluster.charter().cluster;
+    let name = entry.file_name(u64::from_str_radix(founder, 16).unwrap());
+    let (disk, folder) = (cluster.servers[server].disk.mount(), format!("journal/{founder}-{log}"));
+    ["journal", &folder].iter().for_each(|it| disk.create_folder(it).unwrap());
+    disk.create(&format!("{folder}/{name}")).unwrap();
 }
 
 async fn order(cluster: &Cluster, order: Order) -> Result<(), String> {
@@ -379,6 +398,26 @@ fn an_original_that_starts_again_after_a_takeover_is_named_and_neither_side_dele
 }
 
 #[test]
+fn an_owner_with_nothing_to_delete_names_an_original_that_has_run_until_it_takes_over_again() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        (0..3).for_each(|server| story.original.crash(server));
+        let heir = story.restore_elsewhere(2, true).await;
+        heir.heal().await;
+        order(&heir, TAKE_OVER).await.unwrap();
+        sleep(seconds(60.0)).await;
+        assert_eq!(heir.heal().await.problems, [""; 0]);
+        for server in 0..3 {
+            story.original.start(server).await;
+        }
+        until_it_says(&heir, "has run since").await;
+        (0..3).for_each(|server| story.original.crash(server));
+        order(&heir, TAKE_OVER_AT_A_LOSS).await.unwrap();
+        assert_eq!(heir.heal().await.problems, [""; 0]);
+    });
+}
+
+#[test]
 fn a_takeover_needs_the_originals_lease_or_the_operators_word() {
     run_all(0..1, async |_| {
         let story = Story::new(1).await;
@@ -553,6 +592,83 @@ fn a_restore_takes_a_longer_period_that_was_ordered_since_its_backup_and_no_shor
     });
 }
 
+async fn periods_s(cluster: &Cluster) -> [u64; 2] {
+    sleep(seconds(20.0)).await;
+    let status = cluster.node(0).unwrap().status().await.unwrap();
+    [status.fixes_retention_s, status.retention_s]
+}
+
+/// The backup's period has yet to reach its fixes, and does so 200 s after a restore.
+async fn story_of_a_short_period(seed: u64) -> Story {
+    let mut story = Story::new(seed).await;
+    order(&story.original, Order::Retain { seconds: 1_800 }).await.unwrap();
+    sleep(seconds(10.0)).await;
+    story.images = back_up(&story.original, "with-a-period").await;
+    story
+}
+
+#[test]
+fn a_drills_longer_period_binds_the_next_restore_on_its_machines_and_those_after_that_owner() {
+    run_all(0..1, async |_| {
+        let story = story_of_a_short_period(1).await;
+        let cluster = &story.original;
+        story.restore_in_place().await;
+        cluster.heal().await;
+        order(cluster, Order::RetainFixes { seconds: 0 }).await.unwrap();
+        let beside = story.restore_elsewhere(2, true).await;
+        assert_eq!(periods_s(&beside).await, [1_800, 1_800]);
+        (0..3).for_each(|server| beside.crash(server));
+
+        story.restore_in_place().await;
+        assert_eq!(periods_s(cluster).await, [0, 1_800]);
+        order(cluster, TAKE_OVER_AT_A_LOSS).await.unwrap();
+        (0..3).for_each(|server| cluster.crash(server));
+        assert_eq!(periods_s(&*story.restore_elsewhere(3, true).await).await, [0, 1_800]);
+    });
+}
+
+/// The first restore's store is dead, and the second's is not set.
+#[test]
+fn nothing_expires_before_a_restore_has_heard_its_store_and_its_own_order_then_stands() {
+    run_all(0..2, async |seed| {
+        let story = story_of_a_short_period(1).await;
+        order(&story.original, Order::Retain { seconds: 0 }).await.unwrap();
+        (0..3).for_each(|server| story.original.crash(server));
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6));
+        let cluster = story.restore_elsewhere(2, seed == 0).await;
+        sleep(seconds(300.0)).await;
+        order(&cluster, Order::TrustClock).await.unwrap();
+        order(&cluster, Order::RetainAlerts { seconds: 90_000 }).await.unwrap();
+        sleep(seconds(60.0)).await;
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(0.0));
+        if seed == 1 {
+            story.set_store(&cluster).await;
+        }
+        assert_eq!(first_export(&cluster).await.len(), story.all.len());
+        assert_eq!(periods_s(&cluster).await, [0, 90_000]);
+
+        order(&cluster, Order::RetainFixes { seconds: 600 }).await.unwrap();
+        sleep(seconds(100.0)).await;
+        assert_eq!(periods_s(&cluster).await, [600, 90_000]);
+        assert_eq!(export(&cluster).await.unwrap(), []);
+    });
+}
+
+#[test]
+fn a_restore_takes_a_longer_period_that_only_a_node_which_joins_later_knows_of() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found_without_last(seed, 4).await;
+        order(&cluster, Order::Retain { seconds: 1_800 }).await.unwrap();
+        restart_from(&cluster, &back_up_first(&cluster, 3, "then").await).await;
+        assert_eq!(periods_s(&cluster).await, [1_800, 1_800]);
+        let slice = cluster.node(0).unwrap().status().await.unwrap().published;
+        let entry = JournalEntry::Retained(Period { slice, of_fixes: true, seconds: 0 });
+        write_in_journal(&cluster, 3, "control", entry);
+        cluster.start(3).await;
+        assert_eq!(periods_s(&cluster).await, [0, 1_800]);
+    });
+}
+
 /// The original's retention may have been lengthened after the backup.
 #[test]
 fn no_plain_takeover_deletes_what_only_the_restores_retention_has_let_go() {
@@ -597,12 +713,7 @@ fn a_store_that_is_set_after_the_takeover_has_status_ask_for_another() {
         let cluster = story.restore_elsewhere(2, false).await;
         first_export(&cluster).await;
         order(&cluster, TAKE_OVER).await.unwrap();
-        for (index, server) in cluster.servers.iter().enumerate() {
-            cluster.stop(index).await;
-            let store = RemoteStore { objects: story.store.clone(), after_ms: 300_000 };
-            *server.other_store.lock() = Some(store);
-            cluster.start(index).await;
-        }
+        story.set_store(&cluster).await;
         cluster.heal().await;
         order(&cluster, Order::Erase { vehicle: vehicle.clone() }).await.unwrap();
         assert!(erased(&cluster).await.problems.concat().contains("erased fixes remain"));
@@ -694,15 +805,9 @@ fn a_restore_repeats_an_erasure_that_only_a_node_which_joins_later_knows_of() {
         upload_more(&cluster).await;
         restart_from(&cluster, &back_up_first(&cluster, 3, "then").await).await;
         assert_eq!(first_export(&cluster).await.len(), 60);
-        let (founder, shard) =
-            (&cluster.charter().cluster, convoy_detect::shard_of(b"later-0", SHARDS));
+        let log = format!("shard-{}", convoy_detect::shard_of(b"later-0", SHARDS));
         let record = Erasure { vehicle: "later-0".into(), before_ms: cluster.now_ms() }.record();
-        let name =
-            JournalEntry::Erased(record).file_name(u64::from_str_radix(founder, 16).unwrap());
-        let (disk, folder) =
-            (cluster.servers[3].disk.mount(), format!("journal/{founder}-shard-{shard}"));
-        ["journal", &folder].iter().for_each(|it| disk.create_folder(it).unwrap());
-        disk.create(&format!("{folder}/{name}")).unwrap();
+        write_in_journal(&cluster, 3, &log, JournalEntry::Erased(record));
         cluster.start(3).await;
         sleep(seconds(20.0)).await;
         assert_eq!(first_export(&cluster).await.len(), 59);
@@ -808,7 +913,10 @@ fn a_token_that_a_drill_has_revoked_stays_revoked_in_the_next_restore_on_its_mac
 
 /// The last copy has missed an erasure and a revocation, which only the store has.
 async fn story_of_a_last_copy() -> Story {
-    let story = Story::new(1).await;
+    leave_a_last_copy(Story::new(1).await).await
+}
+
+async fn leave_a_last_copy(story: Story) -> Story {
     let cluster = &story.original;
     issue(&*cluster.node(0).unwrap(), &[1, 2], None).await;
     sleep(seconds(5.0)).await;
@@ -873,6 +981,27 @@ fn a_last_copy_waits_for_a_dead_store_with_what_it_may_have_missed_and_with_noth
         }
         assert!(first_export(cluster).await.iter().all(|row| row.0 != b"brief"));
         assert_eq!(tokens(&*node).await, [2]);
+    });
+}
+
+/// The first has taken its original's objects over, and the second has yet to.
+#[test]
+fn the_order_that_ends_a_restored_last_copys_wait_fails_only_if_objects_are_left_to_take() {
+    run_all(0..2, async |seed| {
+        let story = Story::new(1).await;
+        let waiver = || Order::TakeOver { without_lease: true, accept_loss: false };
+        story.restore_in_place().await;
+        story.original.heal().await;
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6 * seed as f64));
+        assert_eq!(order(&story.original, waiver()).await.is_ok(), seed == 0);
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(0.0));
+        let cluster = leave_a_last_copy(story).await.original;
+        until_it_says(&cluster, "tells which were erased").await;
+        match order(&cluster, waiver()).await {
+            Ok(()) => assert_eq!(seed, 0),
+            Err(why) => assert!(seed == 1 && why.contains("no longer waits"), "{why}"),
+        }
+        assert_eq!(tokens(&*cluster.node(0).unwrap()).await, [1, 2]);
     });
 }
 
