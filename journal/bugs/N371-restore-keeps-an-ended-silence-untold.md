@@ -1,6 +1,6 @@
 # N371: after a restore, a silent truck has no open alert at a webhook
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model). It came with the fix of [N318](N318-restore-leaves-webhook-alerts-open.md).
 
@@ -10,9 +10,10 @@ State: partly fixed
 
 **Fix.** After `alerts.voided`, each open silence or breach that it had told is sent again as released. That gives it an ID of the restore: see [N372](N372-released-alert-outlives-a-restore.md).
 
-**Test.** `tests/known-bugs/cluster/fixed/N371-*.py`, seen to fail.
+A tenant's endpoint follows a feed, and remembers nothing. So its open alerts are taken from triage's assessments as of the backup, once for all tenants (`dispatch/src/webhooks/tenants/outlasting.rs`).
 
-**Cost.** A receiver that still has such an alert open gets its start twice, with one `data.id`.
+**Tests.** Both `tests/known-bugs/cluster/fixed/N371-*.py`, seen to fail.
 
-**What is left.** A tenant's endpoint follows a feed, and has no list of open alerts to send: `tests/known-bugs/open/N371-*.py`. No fix was built for that.
-Groups and episodes are not sent again either. By reading, they outlive a restore only if its backup is a few minutes old.
+**Cost.** A receiver that still has such an alert open gets its start twice, with one `data.id`. A tenant also gets the start of one that is older than its endpoint.
+
+**Limits.** Groups and episodes are not sent again. By reading, they outlive a restore only if its backup is a few minutes old.

@@ -1,6 +1,6 @@
 //! What a [`Source`] needs to deal slices out to tenants, and their feeds for webhooks.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -8,12 +8,14 @@ use bytes::Bytes;
 use convoy_core::{Event, EventType, GroupChange, GroupEvent, Kind, Roster, Slice, SliceEvents};
 use convoy_service::wire::Cursor;
 use convoy_service::{Result, Service, ServiceError};
+use convoy_triage::Entry;
 use parking_lot::Mutex;
 
 use super::rendered::{Class, Framing};
 use super::restart;
 use super::selection::Selection;
-use super::source::{Fetch, Source, TriageFeed};
+use super::shares::Dealer;
+use super::source::{Fetch, Notes, Source, TriageFeed};
 use crate::{Aliases, Limits, Tenant};
 
 /// One for the head of the feed, and others for readers of history.
@@ -109,6 +111,16 @@ impl TenantFeed {
         let bytes_max = Limits::default().alert_bytes_max;
         let dealing = Dealing::new(Some(triage.clone()), true);
         Self(Source::new(service, Some(triage), Some(dealing), bytes_max))
+    }
+
+    /// By tenant, the events that entries of single vehicles make. Their indexes mean nothing.
+    pub fn deal(&self, entries: Vec<Entry>) -> Result<HashMap<String, Vec<Vec<u8>>>> {
+        let (settings, notes) =
+            (self.0.service.charter()?.settings, Notes { entries, visits: Vec::new() });
+        let none = SliceEvents { slice: 0, events: Vec::new() };
+        let shares = Dealer::deal((&settings, &[], 0), &none, &notes, &mut Roster::default());
+        let events = |lines: Vec<(Class, _)>| lines.into_iter().map(|it| it.1).collect();
+        Ok(shares.into_iter().map(|(tenant, lines)| (tenant, events(lines))).collect())
     }
 
     /// Waits some seconds for slices after a cursor. Gives a tenant's events in them, but for warnings.

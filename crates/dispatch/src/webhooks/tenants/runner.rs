@@ -18,6 +18,7 @@ use super::super::delivery::{RETRY_GAP_FIRST, back_off};
 use super::super::runner::first_readable;
 use super::super::send::{Failure, Sender};
 use super::super::voided;
+use super::outlasting::{self, Outlasting};
 use super::parked::{self, Parked};
 use super::{Endpoint, HEAD_KEY, Head, PREFIX, PROGRESS_KEY, Place, Progress};
 use crate::{Dispatch, store};
@@ -35,6 +36,7 @@ struct Shared {
     dispatch: Arc<Dispatch>,
     descent: Descent,
     feed: TenantFeed,
+    outlasting: Outlasting,
     connections: [Semaphore; 3],
 }
 
@@ -51,6 +53,7 @@ pub async fn run(dispatch: &Arc<Dispatch>, troubled: &Mutex<Vec<WebhookStatus>>)
         descent: super::super::until_live(&*dispatch.service).await,
         dispatch: dispatch.clone(),
         feed: TenantFeed::new(dispatch.service.clone(), dispatch.clone()),
+        outlasting: Outlasting::default(),
         connections: CONNECTIONS_MAX.map(Semaphore::new),
     });
     let mut tasks = Tasks::default();
@@ -195,6 +198,7 @@ impl Follower {
             known.select(service, &mut events).await?;
         }
         self.add_restores(&mut events, through)?;
+        self.add_outlasting(&mut events, through).await?;
         self.deliver(&events).await;
         if let Some(known) = &mut known {
             // If this fails, the next page saves it, or finds that another coordinator has come between.
@@ -213,6 +217,20 @@ impl Follower {
             let (cursor, json) = (Cursor::after_slice(first - 1), data.to_string().into());
             let event = TenantEvent { cursor, json, kind: None, was: None, is_last: false };
             events.insert(events.partition_point(|it| it.cursor.slice < first), event);
+        }
+        Ok(())
+    }
+
+    /// Puts in, after that word, the starts of the alerts that outlast each restore.
+    async fn add_outlasting(&self, events: &mut Vec<TenantEvent>, through: Slice) -> Result<()> {
+        let Shared { descent, dispatch, feed, outlasting, .. } = &*self.shared;
+        let after = self.place.lock().after;
+        for first in voided::among(descent, after.slice + 1..=through) {
+            let starts = outlasting.starts((&*dispatch.service, feed), &self.tenant, first).await?;
+            let cursor = Cursor::after_slice(first - 1);
+            let event = |json| TenantEvent { cursor, json, kind: None, was: None, is_last: false };
+            let place = events.partition_point(|it| it.cursor.slice < first);
+            events.splice(place..place, starts.into_iter().map(event));
         }
         Ok(())
     }
@@ -266,6 +284,7 @@ impl Follower {
             let (slice, key) = match cursor.index {
                 Some(_) => (cursor.slice, data["index"].to_string()),
                 None if data["type"] == voided::TYPE => (cursor.slice + 1, voided::KEY.into()),
+                None if data["released"].is_object() => (cursor.slice + 1, outlasting::key(&data)),
                 None => (cursor.slice, convoy_api::restart::KEY.into()),
             };
             let id = format!("{}_{}_{slice}_{key}", shared.descent.timeline_of(slice), self.tenant);
