@@ -8,10 +8,11 @@ State: fixed. The new IDs remain, as [W4](W4-untouched-groups-get-new-ids.md).
 
 **Cause.** Such a copy cannot know that it has missed nothing, so the groups always restart. The reference knew no restart.
 
-**Fix.** `verify` reads the restarts from the feed's `groups_restarted`, and names them. The reference ends and starts its groups in the same slices, so every event is still compared.
+**Fix.** `verify` reads the restarts from the feed's `group_restarts`, and names them. The reference ends and starts its groups in the same slices, so every event is still compared.
 
-**Test.** `tests/known-bugs/cluster/fixed/N256-*.py`, which was an expected failure. It also passed with 30 convoys on four shards.
+At first it went by `groups_restarted`, which is only the latest restart that a page has reached. So it still failed if two restarts shared a page, or in the slice between the ends and the starts.
 
-**Cost.** One more page, and after a restart one more pass over the feed's ends.
+**Tests.** `tests/known-bugs/cluster/fixed/N256-*.py`, which was an expected failure. It also passed with 30 convoys on four shards.
+`restarts_are_found_that_share_a_page_…` in `cli/src/commands/verify.rs`, and `a_page_lists_every_restart_…` in `api/tests/http/feed.rs`.
 
-**Limits.** A page tells only of its latest restart, and only once that is published. So `verify` still fails if two restarts share a page, or during the one slice between the ends and the starts.
+**Cost.** `verify` reads one more page. After a loss of disks, pages have one more field.

@@ -66,6 +66,8 @@ pub struct AlertPage {
     pub published_slice_end: String,
     /// As [`Progress::groups_restarted`].
     pub groups_restarted: Option<convoy_core::Slice>,
+    /// As [`Progress::group_restarts`].
+    pub group_restarts: Vec<convoy_core::Slice>,
 }
 
 impl AlertPage {
@@ -75,7 +77,7 @@ impl AlertPage {
         const EVENT: &str = r#"{"slice_end":"#;
         let body = String::from_utf8(body).ok().filter(|body| body.starts_with(OPENING))?;
         let end = body.rfind(CLOSING)?;
-        let Progress { next, published, published_slice_end, groups_restarted } =
+        let Progress { next, published, published_slice_end, groups_restarted, group_restarts } =
             serde_json::from_str(&format!("{{{}", &body[end + "],".len()..])).ok()?;
         let starts = memchr::memmem::find_iter(&body.as_bytes()[..end], EVENT);
         let mut breaks: Vec<_> = starts.map(|start| start - 1).collect();
@@ -89,6 +91,7 @@ impl AlertPage {
             published,
             published_slice_end,
             groups_restarted,
+            group_restarts,
         })
     }
 

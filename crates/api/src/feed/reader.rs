@@ -97,7 +97,8 @@ impl Reader {
         let published = self.known_published.unwrap_or(page.published).max(page.published);
         let published_slice_end = rfc3339(self.settings.end_of(published));
         let groups_restarted = page.losses.restart_by(next.through());
-        Ok(Progress { next, published, published_slice_end, groups_restarted })
+        let group_restarts = page.losses.restarts;
+        Ok(Progress { next, published, published_slice_end, groups_restarted, group_restarts })
     }
 
     /// A cursor within a slice says nothing of what has been read, once that slice is numbered anew.

@@ -7,7 +7,7 @@
 //! whatever the window. Where that cannot be done, they are followed from the cluster's checkpoint of
 //! routes, and earlier events are counted instead.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
@@ -317,23 +317,12 @@ impl Cluster {
         Ok(status.erased_before_ms() > earlier.erased_before_ms())
     }
 
-    /// The restarts of the groups that bear on some slices. A page tells only of its latest.
+    /// The restarts of the groups that bear on some slices. Each is known from the slice before it.
     fn restarts(&self, first: Slice, last: Slice) -> Result<Vec<Slice>> {
-        let page_after = |slice| {
-            let types = vec!["group.ended".into()];
-            let mut query = AlertQuery { types, ..AlertQuery::after_slice(slice) };
-            self.runtime.block_on(self.client.alerts(&mut query, Duration::ZERO))
-        };
-        // The slices after the last may be in a lost file.
-        let end = page_after(last).or_else(|_| page_after(last - 1))?;
-        let Some(latest) = end.groups_restarted else { return Ok(Vec::new()) };
-        let (mut restarts, mut after) = (BTreeSet::from([latest]), first - 1);
-        while after < last.min(latest) {
-            let page = page_after(after)?;
-            restarts.extend(page.groups_restarted);
-            after = page.next.through().max(after + 1);
-        }
-        Ok(restarts.range(first..=last + 1).copied().collect())
+        let types = vec!["group.ended".into()];
+        let mut query = AlertQuery { types, ..AlertQuery::after_slice(last - 1) };
+        let page = self.runtime.block_on(self.client.alerts(&mut query, FEED_PATIENCE))?;
+        Ok(page.group_restarts.into_iter().filter(|it| (first..=last + 1).contains(it)).collect())
     }
 
     /// Fails if a node serves other events than those checked. Gives the nodes that it cannot read.
@@ -535,6 +524,20 @@ fn excerpt(line: Option<&str>, other: Option<&str>) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn restarts_are_found_that_share_a_page_or_have_only_had_their_ends() {
+        let page = r#"{"events":[],"next":"20","published":20,"published_slice_end":"",
+            "groups_restarted":15,"group_restarts":[4,12,15,21]}"#;
+        let runtime = Runtime::new().unwrap();
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let node = axum::Router::new().fallback(move || async move { page });
+        runtime.spawn(axum::serve(listener, node).into_future());
+        let cluster = Cluster { client: ConnectArgs::of_urls([&*url]).connect().unwrap(), runtime };
+        assert_eq!(cluster.restarts(10, 20).unwrap(), [12, 15, 21]);
+        assert_eq!(cluster.restarts(4, 13).unwrap(), [4, 12]);
+    }
 
     #[test]
     fn a_warning_after_route_events_that_are_not_compared_has_the_references_index() {

@@ -27,6 +27,9 @@ pub struct Progress {
     /// Only after a loss of data: every group that was born before this slice has ended, with or without an event.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub groups_restarted: Option<i64>,
+    /// Every such slice in rising order, also those that the reader has yet to reach.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub group_restarts: Vec<i64>,
 }
 
 /// Some of one slice's groups, in ID order.
