@@ -24,5 +24,6 @@ Reading the object through another holder was considered and dropped: it would h
 **Limits.** If all of a log's holders have the same typo, nothing tells it from an emptied bucket. The objects are then listed as lost, and an erasure resumes once the typo is mended.
 A reader that gets wrong bytes under the right key still answers 409 by itself, since settings cannot cause that.
 
-With that typo on all nodes, uploads go to the wrong prefix too, and must be copied over after the correction (L14): `open_l14_…`. No fix has been built.
-Holding uploads back while no listed object is found would fill the disks of a cluster whose bucket really is gone, unless a new order released them.
+With that typo on all nodes, uploads go to the wrong prefix too, and must be copied over after the correction (L14): `open_l14_…`.
+[An attempt](../experiments/uploads-wait-for-listed-objects.patch) held uploads back while no listed object was found. That test then passed, but a cluster whose bucket had been emptied uploaded no more fixes.
+Its disks would fill, which is worse than a copy by hand. Only a new order could tell the two cases apart.

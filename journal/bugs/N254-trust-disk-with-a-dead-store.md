@@ -19,3 +19,6 @@ That is also so if the copy had missed nothing. A new call, 206.
 
 **What is left.** Ingest and triage do not wait, since that held up alarms ([N426](N426-outage-sos-waits-for-the-store.md)). So an erased position that is sent again during the wait is kept as a late one (`open_n254_*`),
 and an SOS without GPS can be placed by an erased fix: `tests/known-bugs/open/N254-*.py`.
+
+Two ways were weighed, and neither was built. A shard cannot know of the erasure, so it can only delete such a position afterwards. But erasures go by the time of receipt: a later bound would take the vehicle's new positions too,
+and going by the fix's own time changes every reader of history, and which files are rewritten. Triage could ignore all fixes from before the wait, but then no jammed truck's SOS would have a place.

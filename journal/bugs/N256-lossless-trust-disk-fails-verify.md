@@ -13,6 +13,6 @@ State: fixed. The new IDs remain, as [W4](W4-untouched-groups-get-new-ids.md).
 At first it went by `groups_restarted`, which is only the latest restart that a page has reached. So it still failed if two restarts shared a page, or in the slice between the ends and the starts.
 
 **Tests.** `tests/known-bugs/cluster/fixed/N256-*.py`, which was an expected failure. It also passed with 30 convoys on four shards.
-`restarts_are_found_that_share_a_page_…` in `cli/src/commands/verify.rs`, and `a_page_lists_every_restart_…` in `api/tests/http/feed.rs`.
+`restarts_are_found_that_share_a_page_…` in `cli/src/commands/verify.rs`. The script's scene with two losses in a row failed before the second fix, and passes now.
 
 **Cost.** `verify` reads one more page. After a loss of disks, pages have one more field.
