@@ -11,5 +11,7 @@ State: fixed
 **Fix.** Both count as unreadable.
 
 **Test.** `tests/known-bugs/cluster/fixed/N432-*.py`, seen to fail.
+At first it could not lose the file in one run of four. History takes over the log's files once there are 16, which is about when the script deletes one, and links each into its own folder. The nodes rightly served that copy.
+The script now deletes both names. It passes with the fix and fails without it, whether it does so before that moment or after.
 
 **Cost.** None.

@@ -22,24 +22,30 @@ starts = until(60, lambda: feed(cluster, "&vehicle=m0"), 1)
 need(starts, "no convoy")
 wait_s(cluster, 500)
 
-files = glob.glob(cluster.dir + "/node-*/data/group-0-*/alerts-*")
+# History takes the log's files over at about this time, and gives each a second name in its own folder.
+files = lambda: [it for at in ("group-0-*", "history/0") for it in glob.glob(f"{cluster.dir}/node-*/data/{at}/alerts-*")]
 first = lambda path: int(os.path.basename(path).split("-")[1].split(".")[0])
-need(files, "no files of alerts")
-wanted = max(first(it) for it in files if first(it) <= starts[0]["slice"])
-for path in files:
-    if first(path) == wanted:
-        os.remove(path)
+need(files(), "no files of alerts")
+wanted = max(first(it) for it in files() if first(it) <= starts[0]["slice"])
+read = lambda node: cluster.request(node, "GET", "/v1/alerts?limit=1&after=%d" % (starts[0]["slice"] - 1))
+is_lost = lambda: all(read(node)[0] == 409 for node in (0, 1, 2))
+
+
+def lose():
+    """A node may be copying the file just then, so this goes on until all miss it."""
+    for path in files():
+        if first(path) == wanted:
+            with contextlib.suppress(FileNotFoundError):
+                os.remove(path)
+    return is_lost()
+
+
+need(until(30, lose), "the file cannot be lost: %d %.300s" % read(0))
 for node in (0, 1, 2):
     cluster.stop(node)
     cluster.start(node)
     need(*cluster.whole(60))
-read = lambda: cluster.request(0, "GET", "/v1/alerts?limit=1&after=%d" % (starts[0]["slice"] - 1))
-# About one cluster in four still serves those events. It lacks the scene, so another takes its place.
-if not until(10, lambda: read()[0] == 409):
-    need(sys.argv.count("--again") < 7, "the file does not count as lost: %d %.300s" % read())
-    print("the events are still served, so the scene is set anew", flush=True)
-    cluster.close()
-    os.execv(sys.executable, [sys.executable, *sys.argv, "--again"])
+need(until(10, lambda: read(0)[0] == 409), "the file does not count as lost: %d %.300s" % read(0))
 
 if not CONTROL:
     call(cluster, "DELETE", "/v1/mutes/" + mute["id"])
