@@ -60,6 +60,9 @@ So one group's join stopped the other's heartbeats and joins, and they timed out
 The session lasts 10 s, and the mock holds every rebalance for 9 s, so 19 s is about its floor. The check on the mock has the strict steps back: no third bridge helps, the survivor writes the alerts, and two bridges stop cleanly together.
 It runs beside the one on tansu, which still covers the broker's death, TLS and SCRAM.
 
+The wait for further alerts took 77 to 97 s of its 120 s. The fleet's convoys part for 10 s, and a group lingers for 16 s, so none ever ended. The only further events were rises in priority, about two minutes apart.
+Five more convoys now form after the kill, and the wait is 10 to 21 s.
+
 The mock needs a relay (`tests/kafka/mock_broker.py`). Its refusal of a newer ApiVersions has a one-byte array length where the protocol has four, which was why `krafka` could not connect.
 It also refuses a follower whose SyncGroup comes after the leader's. We first held the leader's for a second, and takeovers then took 26 to 40 s: `krafka` 0.28.1 keeps sending heartbeats of the old generation during a join,
 and a poll that sees one refused before the sync has ended gives up the membership. The relay now holds the leader only until the followers have come. A real broker with a slow sync would cost such a further round too.

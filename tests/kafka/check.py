@@ -115,6 +115,7 @@ class Fleet(threading.Thread):
     def __init__(self):
         super().__init__(daemon=True)
         self.good, self.bad, self.stopping = set(), set(), threading.Event()
+        self.in_convoys = 100
         self.start()
 
     def run(self):
@@ -136,7 +137,7 @@ class Fleet(threading.Thread):
             for number in range(ARGS.vehicles):
                 gap = (
                     0.0001
-                    if (second + number // 5) % 40 < 30 and number < 100
+                    if (second + number // 5) % 40 < 30 and number < self.in_convoys
                     else 0.0012
                 )
                 lat, lon = (
@@ -206,6 +207,8 @@ def check_takeover(broker, nodes):
     writer = int("writing alerts" in said("bridge-b"))
     kill_with_a_node(bridges.pop(writer), nodes)
     sent, told = fleet.good.copy(), len(convoy("alerts --triage"))
+    # The first convoys may give no event for minutes.
+    fleet.in_convoys += 25
     until("the survivor reads every partition", lambda: sent <= stored())
     until("there are further alerts", lambda: len(convoy("alerts --triage")) > told)
     feed = convoy("alerts --triage")
