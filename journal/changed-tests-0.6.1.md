@@ -159,14 +159,14 @@ The rows that say "mended" or "restored" are its own changes, which nobody else 
 ### Chance
 
 Each of 25 new or moved scripts gave its verdict two or three times on a loaded machine, once with three at a time on two cores. Those in `open` showed their bug's own symptom.
-Of six later ones, N432's could not set its scene in about one run of four. It now starts over on a new cluster in that case, and its verdict is unchanged. The cause is a lead.
+Of six later ones, N432's could not set its scene in about one run of four. It had missed [a second name of the file](bugs/N432-lost-file-of-a-held-start-stops-a-webhook.md), which it now deletes too. Its verdict is unchanged.
 The 11 new simulations of nodes, among them `open_t10_*`, `open_k25_*` and `open_n200_*`, passed 21 runs of 21. CI does not seed `select!`, so they vary from run to run.
 
 ### X3, X5, and three labels of [0.6.0's rows](rows-of-0.6.0.md)
 
 | row | verdict |
 |---|---|
-| X5 | Restored: the simulations' operator comes only if another node has restarted. 800 seeds of `random_faults` and 200 of `crowded_faults` passed, and 999 of 1,000 of the nodes' simulation. Seed 887 fails without this change too, and is [a lead](bugs/leads-after-the-first-fixes.md) |
+| X5 | Restored: the simulations' operator comes only if another node has restarted. 800 seeds of `random_faults` and 200 of `crowded_faults` passed, and 999 of 1,000 of the nodes' simulation. Seed 887 fails without this change too, and is [N440](bugs/N440-stranded-copy-asks-for-no-operator.md) |
 | X3 | Still in part. K25 now has an expected failure. F50's script stays out of CI: it is not known to pass reliably, and its load would disturb the steps that are judged by time. It has no expected failure, since it passed its last run |
 | L13 | Not a bug. The brief's promise begins with ingest's answer, the spool is synced, and 0.6.0's manual says that it needs a volume |
 | W18 | Not a bug. `verify` fails or names what it skips, and the manual states both that and the checkpoint |

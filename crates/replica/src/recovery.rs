@@ -19,6 +19,7 @@
 //! newer membership to be found. A sole voter must also hear the holders that its own node names.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use convoy_net::Address;
@@ -141,6 +142,13 @@ impl Replica {
         Err(Refusal::Recovering)
     }
 
+    /// Whether it backs no election until an absent peer answers, or its disk is trusted. That is so
+    /// during the recovery, and again if only absent peers have a log that reaches its floor.
+    pub fn awaits_peers(&self) -> bool {
+        let state = self.state();
+        state.recovering || (state.leader.is_none() && self.is_floor_out_of_reach.load(Relaxed))
+    }
+
     /// Recovers at the start, and whenever the replica has given way to a later incarnation.
     pub(crate) async fn keep_recovered(&self, founded_now: bool, is_younger: bool) {
         self.recover(founded_now, is_younger).await;
@@ -189,6 +197,7 @@ impl Replica {
         self.group.lock().recover(floor, Instant::now());
         context.wake.notify_one();
         self.keep_floor_in_reach(floor, fence).await;
+        self.is_floor_out_of_reach.store(false, Relaxed);
     }
 
     /// The longest log may itself be lost before this replica has it. Asking again is as safe as
@@ -197,13 +206,15 @@ impl Replica {
         let context = &self.context;
         while context.store.knowledge(context.group).last < floor.last {
             sleep(2 * context.timing.silence).await;
+            let mut is_out_of_reach = false;
             if self.state().leader.is_none() {
                 match self.survey(&mut fence).await {
                     Ok(found) => floor.last = floor.last.min(found.last),
                     Err(it) if context.is_trusted() => floor.last = floor.last.min(it.floor.last),
-                    Err(_) => (),
+                    Err(it) => is_out_of_reach = it.floor.last < floor.last,
                 }
             }
+            self.is_floor_out_of_reach.store(is_out_of_reach, Relaxed);
             let Some(kept) = &mut self.group.lock().floor else { return };
             *kept = floor;
         }

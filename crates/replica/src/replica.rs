@@ -109,6 +109,8 @@ pub struct Replica {
     pub(crate) missed: Notify,
     /// Tells that the group has no floor.
     pub(crate) unrecovered: Notify,
+    /// Whether the last survey since the recovery found no log that reaches the floor.
+    pub(crate) is_floor_out_of_reach: AtomicBool,
     pub(crate) installs: mpsc::Sender<Install>,
     /// The state as of the engine's last turn, without `applied`.
     states: watch::Sender<ReplicaState>,
@@ -147,6 +149,7 @@ impl Replica {
             committed: Notify::new(),
             missed: Notify::new(),
             unrecovered: Notify::new(),
+            is_floor_out_of_reach: AtomicBool::new(false),
             installs,
             states: watch::Sender::default(),
             applied: AtomicU64::new(0),

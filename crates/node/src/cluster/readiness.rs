@@ -37,8 +37,9 @@ impl ClusterNode {
         // Copies that move here do not count, or a drain would make every other node unready at once.
         let held = view.topology.held_by(self.id);
         for (group, _) in held.filter(|(_, placement)| !placement.is_moving_to(self.id)) {
-            let state = self.replica(group).map(|replica| replica.state()).unwrap_or_default();
-            if state.recovering {
+            let replica = self.replica(group);
+            let state = replica.as_ref().map(|replica| replica.state()).unwrap_or_default();
+            if replica.is_some_and(|replica| replica.awaits_peers()) {
                 recovering.push(view.topology.name(group));
             } else if !state.current
                 || (state.leader.is_none() && !self.was_led_within(group, LEADERLESS_MAX))

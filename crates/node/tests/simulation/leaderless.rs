@@ -1,14 +1,15 @@
-//! A gateway's calls carry several shards' fixes, and one of the shards has no leader.
+//! One shard has no leader: what that costs the others, and what the operator is told.
 
 use convoy_core::{Fix, FixBatch, Point, Verdict};
 use convoy_detect::shard_of;
-use convoy_service::Service;
+use convoy_service::{Order, Service};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Cluster, SHARDS};
 use crate::runner::run_all;
-use crate::seconds;
+use crate::traffic::Clients;
+use crate::{promises, seconds};
 
 /// With two of four machines down, some shards have one copy and the others two.
 #[test]
@@ -46,5 +47,47 @@ fn a_shard_without_a_leader_holds_up_no_other_shards_answers() {
             let is_prompt = (*verdict == Verdict::Saved || is_resent) && *took < allowed;
             assert!(is_prompt || !led.contains(shard), "fix {number}: {verdict:?} after {took:?}");
         }
+    });
+}
+
+/// The restarted copy may have acknowledged the leader's last entries, so it backs no log without them.
+#[test]
+fn a_copy_that_has_recovered_from_a_disk_that_is_then_lost_asks_for_the_operator() {
+    run_all(0..6, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let clients = Clients::start(&cluster, seed);
+        sleep(seconds(10.0)).await;
+        let status = cluster.heal().await;
+        let shard = status.replicas.iter().find(|it| it.name == "shard-0").unwrap();
+        let address = |server: usize| &cluster.servers[server].address;
+        let leader = (0..3).find(|it| shard.leader.as_ref() == Some(address(*it))).unwrap();
+        let (restarted, third) = ((leader + 1) % 3, (leader + 2) % 3);
+
+        // The leader logs fixes alone. After its restart, the cut keeps it from passing them on.
+        cluster.crash(restarted);
+        cluster.net.cut(address(leader), address(third));
+        cluster.net.cut(address(third), address(leader));
+        let mut batch = FixBatch::default();
+        for number in 0..50 {
+            let fix = Fix::new(cluster.now_ms(), Point { lat_e7: 1, lon_e7: 1 });
+            batch.push(format!("alone{number}").as_bytes(), &fix).unwrap();
+        }
+        timeout(seconds(0.1), cluster.node(leader).unwrap().ingest("", batch)).await.ok();
+        cluster.crash(leader);
+        cluster.start(leader).await;
+        cluster.start(restarted).await;
+        sleep(seconds(5.0)).await;
+        let node = cluster.node(restarted).unwrap();
+        let asks = || node.health().problems.iter().any(|it| it.contains("trust-disk"));
+        assert!(!asks(), "all its peers answer: {:?}", node.health().problems);
+
+        cluster.crash(leader);
+        cluster.servers[leader].disk.wipe();
+        cluster.net.heal();
+        cluster.start(leader).await;
+        sleep(seconds(10.0)).await;
+        assert!(asks(), "it does not ask: {:?}", node.health().problems);
+        node.order(Order::TrustDisks).await.unwrap();
+        promises::check(&cluster, clients).await;
     });
 }
