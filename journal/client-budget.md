@@ -33,6 +33,7 @@ limit became one of these, so exports and readers of the feed gained eviction wi
 - **Nobody is dropped while there is room.** A shorter timeout was the alternative. It would cut slow readers on an idle
   node, and a flood would still fit within any timeout.
 - `TCP_NOTSENT_LOWAT` keeps the kernel from holding megabytes for a stuck reader, which no figure of ours would show.
+- **A dropped sender of positions is still answered**, since a slow one looks just like a stuck one. See [N441](bugs/N441-overload-cuts-a-senders-answer.md).
 
 The peer port has the same fault, with a simpler cure. A node greets at once, so connections that have not greeted
 get an eighth of the files, and the oldest is closed.
@@ -57,4 +58,5 @@ The trackers' row is where the charge of 32 KiB for a connection was checked. We
   the handler's own limits.
 - Eviction knows connections, not tokens. A client that does read, on very many connections, competes on equal terms
   with other readers.
+- What the kernel keeps for a closed connection is not charged. Only its time is bounded, and the kernel's own limits apply.
 - Up to 64 KiB that TLS has encrypted for a stuck reader is not charged. That reader is charged at least as much again.

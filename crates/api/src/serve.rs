@@ -3,6 +3,7 @@
 //! It speaks HTTP/1.1 only. One request at a time on a connection is what lets the budget charge all
 //! to a connection, and free it by closing that. A stream of positions takes a connection over.
 
+use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -14,8 +15,8 @@ use axum::extract::{ConnectInfo, FromRequestParts};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, Request, header};
 use bytes::Bytes;
-use futures::TryFutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use http_body::{Body, Frame, SizeHint};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -181,7 +182,7 @@ impl Connection {
 
     async fn answer(self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
         let Self { router, peer, member, client, stopping } = self;
-        let (member, takeover) = (&member, &Takeover::default());
+        let (member, client, takeover) = (&member, &client, &Takeover::default());
         let router = TowerToHyperService::new(router);
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(ConnectInfo(peer));
@@ -194,7 +195,7 @@ impl Connection {
             answer.map_ok(move |mut response| {
                 if let Some(asked) = response.extensions().get::<Takeover>() {
                     *takeover.0.lock() = asked.take();
-                } else if member.must_give_way() {
+                } else if member.must_give_way() || client.is_dropped() {
                     let close = HeaderValue::from_static("close");
                     response.headers_mut().insert(header::CONNECTION, close);
                 }
@@ -218,8 +219,8 @@ impl Connection {
             );
         let ended = tokio::select! {
             biased;
-            is_idle = client.dropped_idle() => {
-                if is_idle {
+            () = client.dropped() => {
+                if give_statuses(client, &mut connection).await && client.is_idle() {
                     let stream = connection.into_parts().io.into_inner();
                     client.clone().discarding(turn_away(stream)).await;
                 }
@@ -249,6 +250,23 @@ impl Connection {
             () = gives_way => {}
         }
     }
+}
+
+/// Writes the answer that a dropped sender of positions is owed, without waiting for the sender.
+/// Says whether the connection is still open.
+///
+/// A sender that is only slow looks just like a stuck one, and some of its rows may have been saved.
+async fn give_statuses(client: &Client, connection: &mut (impl Future + Unpin)) -> bool {
+    if !client.is_owed_statuses() {
+        return true;
+    }
+    client.hurry();
+    poll_fn(|context| match connection.poll_unpin(context) {
+        Poll::Ready(_) => Poll::Ready(false),
+        Poll::Pending if client.is_owed_statuses() => Poll::Pending,
+        Poll::Pending => Poll::Ready(true),
+    })
+    .await
 }
 
 /// Closes an idle connection, in the stages of RFC 9112, section 9.6.

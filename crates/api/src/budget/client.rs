@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -30,6 +31,8 @@ pub struct Client {
 #[derive(Default)]
 struct State {
     wire: Weak<Mutex<Wire>>,
+    /// The connection has had a request.
+    is_used: bool,
     /// A request has begun, and its answer is not whole yet.
     has_request: bool,
     /// The latest request brings positions.
@@ -38,6 +41,8 @@ struct State {
     is_served: bool,
     /// The socket takes no more of an answer.
     is_blocked: bool,
+    /// The client has been dropped, and its connection only lasts until it has been answered.
+    is_hurried: bool,
     waiting_since: Option<Instant>,
     /// Earlier waits, and the bytes moved, since the last progress.
     waited: Duration,
@@ -81,7 +86,13 @@ impl Client {
     pub async fn attend(self: Arc<Self>, connection: impl Future<Output = ()>) {
         self.change(|_| {});
         let cut_off = async {
-            if self.dropped_idle().await {
+            self.dropped().await;
+            // The connection must see it first, even if it came amid the connection's turn.
+            yield_now().await;
+            while self.change(|state| state.is_hurried) && self.is_owed_statuses() {
+                sleep(LINGER_TIME).await;
+            }
+            if self.is_idle() {
                 sleep(LINGER_TIME).await;
             }
         };
@@ -92,10 +103,27 @@ impl Client {
         }
     }
 
-    /// Waits until the client is dropped, and says whether it has all its answers.
-    pub async fn dropped_idle(&self) -> bool {
+    pub async fn dropped(&self) {
         self.dropped.cancelled().await;
+    }
+
+    /// Whether all the client's answers have been written.
+    pub fn is_idle(&self) -> bool {
         self.change(|state| !state.has_request && !state.is_blocked)
+    }
+
+    /// Keeps a dropped client's connection while it is owed statuses. From now on no write waits.
+    pub fn hurry(&self) {
+        let wire = self.change(|state| {
+            state.is_hurried = true;
+            state.wire.upgrade()
+        });
+        wire.iter().for_each(|wire| wire.lock().stop_waiting());
+    }
+
+    /// Waits for `work`, but not once this task's client has been dropped.
+    pub async fn unless_dropped<T>(work: impl Future<Output = T>) -> Option<T> {
+        Self::unless(|client| &client.dropped, work).await
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
@@ -107,7 +135,7 @@ impl Client {
 
     pub fn note_request(&self, is_upload: bool) {
         self.change(|state| {
-            state.is_upload = is_upload;
+            (state.is_used, state.is_upload) = (true, is_upload);
             state.note_progress();
             (state.has_request, state.is_served, state.buffered_bytes) = (true, true, 0);
         });
@@ -140,11 +168,18 @@ impl Client {
 
     /// Waits for `work`, but not once this task's client has shut its sending side.
     pub async fn unless_input_ends<T>(work: impl Future<Output = T>) -> Option<T> {
+        Self::unless(|client| &client.input_ended, work).await
+    }
+
+    async fn unless<T>(
+        event: impl FnOnce(&Self) -> &CancellationToken,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
         let Some(client) = Self::current() else { return Some(work.await) };
         tokio::select! {
             biased;
             done = work => Some(done),
-            () = client.input_ended.cancelled() => None,
+            () = event(&client).cancelled() => None,
         }
     }
 
@@ -195,6 +230,15 @@ impl Client {
         state.waiting_since.map(|since| state.waited + (now - since))
     }
 
+    /// Whether its first request has yet to come.
+    pub(super) fn is_new(&self) -> bool {
+        !self.state.lock().is_used
+    }
+
+    pub(super) fn is_sender(&self) -> bool {
+        self.state.lock().is_upload
+    }
+
     pub(super) fn note_connected(&self, wire: Weak<Mutex<Wire>>) {
         self.state.lock().wire = wire;
     }
@@ -214,7 +258,7 @@ impl Client {
         self.dropped.cancel();
     }
 
-    pub(super) fn is_dropped(&self) -> bool {
+    pub fn is_dropped(&self) -> bool {
         self.dropped.is_cancelled()
     }
 }

@@ -5,6 +5,7 @@
 //! a connection's [`Client`]. When places are short, the clients that have held most for longest
 //! without progress are dropped. If there are none, the one who asks is refused. A new connection
 //! waits instead, and the busy addresses of the [`Crowd`] make room for it.
+//! A dropped sender of positions still gets its answer, which the kernel delivers.
 //! `journal/client-budget.md` has the reasons and the figures.
 
 mod client;

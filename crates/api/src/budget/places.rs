@@ -14,6 +14,9 @@ use crate::ApiError;
 
 /// For places that are counted one by one, such as exports, which cost much to begin again.
 const PATIENCE_DEFAULT: Duration = Duration::from_secs(10);
+/// For a connection's first request, while others can make room instead. A client tries again if a
+/// connection that it has used is closed, but takes the close of a new one for a failure.
+const FIRST_REQUEST_PATIENCE: Duration = Duration::from_secs(10);
 /// A search for stuck clients visits every share. So it frees this part of the places beyond what
 /// is needed, and one that finds too little is not repeated at once.
 const SPARE_DIVISOR: usize = 16;
@@ -110,12 +113,17 @@ impl Pool {
         if ledger.search_from.is_some_and(|from| now < from) {
             return false;
         }
+        let spares_new = self.can_spare_new(ledger, now);
+        let patience = |client: &Client| match spares_new && client.is_new() {
+            true => FIRST_REQUEST_PATIENCE,
+            false => self.patience,
+        };
         let weigh = |(key, holder): (usize, &Holder)| {
             let client =
                 holder.client.as_ref().filter(|_| holder.count > 0 && !holder.is_leaving)?;
             let stall = match client.is_dropped() {
                 true => Duration::MAX,
-                false => client.stall(now).filter(|stall| *stall >= self.patience)?,
+                false => client.stall(now).filter(|stall| *stall >= patience(client))?,
             };
             Some((Reverse(stall.as_millis() * holder.count as u128), key))
         };
@@ -137,9 +145,24 @@ impl Pool {
         ledger.search_from = Some(now + SEARCH_GAP);
         fits(ledger, count)
     }
+
+    /// Whether the connections that are late with their first request hold at most half of what
+    /// readers leave. The other half is soon idle, closed or late too, so a flood keeps nobody out.
+    fn can_spare_new(&self, ledger: &Ledger, now: Instant) -> bool {
+        let half = ledger.held_by(|client| client.is_new() || client.is_sender()) / 2;
+        let is_late = |client: &Client| client.is_new() && client.stall(now) >= Some(self.patience);
+        // The second count asks the kernel about each.
+        ledger.held_by(is_late) <= half
+            || ledger.held_by(|client| is_late(client) && !client.excuse()) <= half
+    }
 }
 
 impl Ledger {
+    fn held_by(&self, is_meant: impl Fn(&Client) -> bool) -> usize {
+        let staying = self.holders.iter().map(|(_, it)| it).filter(|it| !it.is_leaving);
+        staying.filter(|it| it.client.as_deref().is_some_and(&is_meant)).map(|it| it.count).sum()
+    }
+
     fn add(&mut self, key: usize, count: usize) {
         let holder = &mut self.holders[key];
         holder.count += count;
@@ -224,6 +247,23 @@ mod tests {
         drop(large);
         assert_eq!(places.taken(), 70);
         assert!(places.take(51).is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_connection_has_longer_for_its_request_while_senders_hold_as_much() {
+        for (senders, wait, is_dropped) in [(2, 9, false), (2, 10, true), (1, 1, true)] {
+            let places = Places::with_patience(2 + senders, "connections", SECOND);
+            let [new, sender] = [2, senders].map(|count| {
+                let client = Arc::<Client>::default();
+                let mut share = places.open(Some(client.clone()));
+                share.grow(count).unwrap();
+                (client, share)
+            });
+            new.0.note_read(0);
+            sender.0.note_request(true);
+            advance(wait * SECOND).await;
+            assert_eq!((places.make_room(1), new.0.is_dropped()), (is_dropped, is_dropped));
+        }
     }
 
     #[tokio::test(start_paused = true)]

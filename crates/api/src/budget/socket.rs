@@ -5,6 +5,8 @@ use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+#[cfg(target_os = "linux")]
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use socket2::SockRef;
@@ -23,12 +25,19 @@ const BUFFER_BYTES_USUAL: usize = 24 << 10;
 /// one's progress only once a third of them are gone.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
+/// What the kernel is asked to keep of a dropped sender's answer. It is Linux's usual most.
+const LAST_BYTES_MAX: u32 = 4 << 20;
+/// How long it keeps that for a sender who takes none of it. Left alone, it would for minutes.
+#[cfg(target_os = "linux")]
+const LAST_BYTES_TIME: Duration = Duration::from_secs(60);
 
 /// The socket itself, which a search for stuck clients looks at too.
 pub(super) struct Wire {
     socket: TcpStream,
     /// The last read had to wait, so the node has dealt with all that came before it.
     is_awaited: bool,
+    /// A write waits for the client to make room. Otherwise the kernel takes it now, or it fails.
+    may_wait: bool,
 }
 
 impl Wire {
@@ -40,6 +49,34 @@ impl Wire {
         let read = Pin::new(&mut self.socket).poll_read(context, buffer);
         self.is_awaited = read.is_pending();
         read
+    }
+
+    fn poll_write(
+        &mut self,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        if self.may_wait {
+            return Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        }
+        // Past the runtime, which still takes the socket for full.
+        let socket = SockRef::from(&self.socket);
+        Poll::Ready(socket.send_vectored(slices).or_else(|_| {
+            // Only now, since a size that is asked for may be capped below the kernel's own choice.
+            socket.set_send_buffer_size(LAST_BYTES_MAX as usize)?;
+            socket.send_vectored(slices).map_err(io::Error::other)
+        }))
+    }
+
+    /// Leaves the rest of the answer to the kernel, which goes on sending after the close.
+    pub(super) fn stop_waiting(&mut self) {
+        self.may_wait = false;
+        #[cfg(target_os = "linux")]
+        {
+            let socket = SockRef::from(&self.socket);
+            socket.set_tcp_notsent_lowat(LAST_BYTES_MAX).ok();
+            socket.set_tcp_user_timeout(Some(LAST_BYTES_TIME)).ok();
+        }
     }
 
     /// It asks the kernel, since a busy runtime learns late that a socket can be read.
@@ -62,17 +99,11 @@ impl MeteredSocket {
         socket.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
-        let wire = Arc::new(Mutex::new(Wire { socket, is_awaited: false }));
+        let wire = Arc::new(Mutex::new(Wire { socket, is_awaited: false, may_wait: true }));
         client.note_connected(Arc::downgrade(&wire));
         let mut share = connections.open(Some(client.clone()));
         share.overdraw(CONNECTION_BYTES);
         Ok(Self { wire, client, share, buffer_bytes: BUFFER_BYTES_FIRST })
-    }
-
-    fn note(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
-        let bytes = if let Poll::Ready(Ok(bytes)) = written { Some(bytes) } else { None };
-        self.client.note_written(bytes);
-        written
     }
 }
 
@@ -105,8 +136,7 @@ impl AsyncWrite for MeteredSocket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.wire.lock().socket).poll_write(context, bytes);
-        self.note(written)
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -114,8 +144,10 @@ impl AsyncWrite for MeteredSocket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.wire.lock().socket).poll_write_vectored(context, slices);
-        self.note(written)
+        let written = self.wire.lock().poll_write(context, slices);
+        let bytes = if let Poll::Ready(Ok(bytes)) = written { Some(bytes) } else { None };
+        self.client.note_written(bytes);
+        written
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -159,7 +159,10 @@ impl Upload {
             receiving.await
         };
         let allowed = gateway.limits.body_time_max;
-        let mut bytes = timeout(allowed, receiving).await.map_err(|_| slow_body(allowed))??;
+        let crowded_out =
+            || ApiError::overloaded("the body stalled while this node was short of room");
+        let received = Client::unless_dropped(timeout(allowed, receiving)).await;
+        let mut bytes = received.ok_or_else(crowded_out)?.map_err(|_| slow_body(allowed))??;
         ticket.resize(fixes_in(bytes.len()));
         if gzipped {
             (bytes, charge) =

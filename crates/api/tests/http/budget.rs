@@ -95,6 +95,61 @@ async fn an_unfinished_upload_gives_way_to_a_sender() {
     closed(unfinished).await;
 }
 
+/// The status and the body of the next answer.
+async fn whole_answer(socket: &mut BufReader<TcpStream>) -> (u16, serde_json::Value) {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        assert!(socket.read_line(&mut head).await.unwrap() > 0, "there is no answer");
+    }
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
+    let mut body = vec![0; length.parse().unwrap()];
+    socket.read_exact(&mut body).await.expect("the answer was cut short");
+    (head["HTTP/1.1 ".len()..][..3].parse().unwrap(), serde_json::from_slice(&body).unwrap())
+}
+
+#[tokio::test]
+async fn a_sender_that_reads_late_gives_way_and_still_gets_its_whole_answer() {
+    const ROWS: usize = 3_000;
+    let rows = format!("busy,{NOW_MS},52.5,13.4\n").repeat(ROWS);
+    let body = format!("vehicle,time,lat,lon\n{rows}");
+    let request = format!(
+        "POST /v1/positions?per_row=true HTTP/1.1\r\nhost: localhost\r\n\
+         content-type: text/csv\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    // Each has room for this request alone.
+    let bytes_in_flight_max = body.len() + 128 * ROWS;
+    for limits in [
+        Limits { bytes_in_flight_max, patience: PATIENCE, ..Limits::default() },
+        Limits { connections_max: 1, ..Limits::default() },
+    ] {
+        let node = limited(limits).await;
+        let late = node.send(&request).await;
+        late.readable().await.unwrap();
+        sleep(PATIENCE).await;
+        assert_eq!(node.send_fix().await, 200);
+        // The node has closed the connection by now.
+        sleep(3 * PATIENCE).await;
+        let mut late = BufReader::new(late);
+        let (status, answer) = whole_answer(&mut late).await;
+        assert_eq!((status, answer["refused"].as_array().unwrap().len()), (200, ROWS));
+        assert_eq!(whole_answer(&mut late).await.0, 429, "the next request is refused in advance");
+    }
+}
+
+#[tokio::test]
+async fn an_upload_that_gives_way_is_told_to_retry() {
+    let limits = Limits { unparsed_bytes_max: 10_000, patience: PATIENCE, ..Limits::default() };
+    let node = limited(limits).await;
+    let mut stalled = BufReader::new(begin(&node, 20_000, &[b'x'; 9999]).await);
+    let metrics = async || node.get("/metrics").send().await.unwrap().text().await.unwrap();
+    while !metrics().await.contains("convoy_ingest_bytes 9999") {}
+    sleep(PATIENCE).await;
+    assert_eq!(node.send_fix().await, 200);
+    let (status, answer) = whole_answer(&mut stalled).await;
+    assert_eq!((status, answer["code"].as_str()), (429, Some("overloaded")));
+}
+
 /// The node shares this test's thread, so it stands still as an overloaded one does.
 #[tokio::test]
 async fn a_sender_is_not_dropped_for_the_nodes_own_delay() {

@@ -1,0 +1,32 @@
+# N441: in overload, a sender's answer is cut short
+
+State: fixed
+
+**Found by** CI, with the scenario `burst`.
+
+**How it showed.** `Answered` broke: the status line came, and the body ended early. No position was lost. It showed once on an idle machine, and in about half of the runs in which the runner or the nodes were starved.
+
+**Cause.** An answer that refuses most of 4,000 rows has about 400 KB, and a socket keeps only 128 KiB unsent. A node that was short of room closed the connection if the rest had waited for 1 s.
+A late reader is enough for that, and so is a pause of the node itself. In the nodes' debug logs, 7, 10 and 31 clients dropped for `bytes of positions` matched 7, 10 and 31 unanswered requests.
+
+`burst` can also fill a node's connections, which had two more ways to leave a sender without an answer.
+An upload that had stalled was closed without a word. And a connection whose first request was 0.5 s late got its 429 in advance, which `hyper`'s client takes for a failure unless it has used the connection before.
+
+**Fix.** A stuck client gives way as soon as before, but a sender of positions is answered first (`give_statuses` in `api/src/serve.rs`).
+
+- The rest of its answer goes to the kernel, which sends it after the close. The node's memory is free at once.
+- A stalled upload gets a 429.
+- A new connection has 10 s for its first request, unless such late ones hold over half of what readers leave.
+
+**Tests.** In `api/tests/http/budget.rs`: `a_sender_that_reads_late_gives_way_and_still_gets_its_whole_answer` and `an_upload_that_gives_way_is_told_to_retry`.
+In `api/src/budget/places.rs`: `a_new_connection_has_longer_for_its_request_while_senders_hold_as_much`. All three were seen to fail without the fix.
+
+**Cost.** For each dropped sender, the kernel keeps up to 4 MiB for up to 60 s without progress, outside the budget. Before, it kept about 128 KiB, for minutes.
+
+**What is left.** These still end without a whole answer, and the sender must send again.
+
+- An answer that is larger than the kernel takes, whose sender stalls while room is short. On loopback that is megabytes. Over a network it may be as little as twice `net.core.wmem_max`.
+- A stalled uploader that writes on without reading may meet a reset before it reads its 429.
+- A new connection in a flood of silent ones.
+
+**What was ruled out.** More patience for senders: those who never read would keep others out for as long, and a slower runner would still be cut.
