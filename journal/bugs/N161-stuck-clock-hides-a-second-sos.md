@@ -20,4 +20,5 @@ An SOS from any wrong clock is thereby raised at its own coordinates, which sett
 
 **Cost.** A retry of such a press is raised again, and so is a state that is sent again after over two minutes. No fix is possible: they are the same input as new alarms, and a hidden one is worse. `open_N161_*` shows it.
 A clock that sticks at a time before its vehicle's latest position, by under ten years, has its identical rows taken for repeats: they are the input of a sound tracker that sends an old row again.
+Any other stuck clock has a second press within two minutes taken for a retry. `open_N161_a_second_press_*` show both.
 For a week after a vehicle's erasure these rows lose their position, since they may be erased ones.

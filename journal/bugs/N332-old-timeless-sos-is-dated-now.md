@@ -13,7 +13,7 @@ the broker gave it or the record was there before the group's first commit. One 
 
 **Test.** `only_a_timeless_alarm_from_before_the_group_is_dated_by_its_producer`.
 
-`open_n332_*`, in `cli/tests/processes/bridge.rs`, is an expected failure for what stays.
+`open_n332_*` are expected failures for what stays: in `cli/tests/processes/bridge.rs` for MQTT, in `bridge/src/kafka/tests.rs` for Kafka, and in `formats/tests/formats/keys.rs` for a row that has [a current time too](N421-nested-old-sos-is-dated-now.md).
 
 **Cost.** A bridge asks Kafka three more questions before it reads, for up to 10 s. Such an alarm loses its position.
 

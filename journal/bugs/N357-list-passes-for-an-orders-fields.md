@@ -14,7 +14,7 @@ A sweep that swapped each part of valid bodies for other shapes then found that 
 and so do the files of zones, plans and priorities. No wrapper can see into a tagged enum, which serde buffers, so a zone's outline is read as a struct first.
 
 **Test.** `a_list_does_not_pass_for_*`, in `api/tests/http/dispatch.rs`. The one for nested fields was seen to fail for each of its eight bodies.
-`an_order_is_a_name_alone_*` sends the other form, which the program took before.
+`an_order_is_a_name_alone_*` sends the other form, and was seen to fail without the fix. So were the two for the top of a body.
 
 **Cost.** A Polygon may no longer have a stray `geometry` that is none, which RFC 7946 forbids too.
 

@@ -14,4 +14,4 @@ State: fixed
 
 **Cost.** Such a vehicle has another ID than 0.6.0 gave it.
 
-**A second try.** Another tester found that DECIMAL(76,38) over 1.7 overflowed 128 bits, and was read as raw bytes. Decimals are now spelled by `num-bigint`, which `parquet` already uses, and the test has that case.
+**A second try.** Another tester found that DECIMAL(76,38) over 1.7 overflowed 128 bits, and was read as raw bytes. Decimals are now spelled by `num-bigint`, which `parquet` already uses, and the test has that case. It was seen to fail with the former spelling.

@@ -1,6 +1,6 @@
 # N421: an old SOS was dated now if its time had a nested key
 
-State: fixed
+State: fixed for a time beside the position
 
 **Found by** an independent tester (a model), with a script on a cluster.
 
@@ -14,3 +14,4 @@ State: fixed
 
 **Cost.** That of N301, for nested positions. An old row whose only time is in another object, such as `meta.time`, is still dated now.
 So is one that has any current time too, such as `meta.exported_at`. A tester found that such a row got `alarm_lost` before this fix. It stays: a live SOS with an old date beside it looks the same.
+`open_n421_*` and `open_n332_*`, in the same file as its test, are expected failures for the two.

@@ -270,6 +270,26 @@ async fn only_a_timeless_alarm_from_before_the_group_is_dated_by_its_producer() 
     assert_eq!(dates(&later, None), [None; 4]);
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "N332")]
+async fn open_n332_a_second_bridge_amid_the_first_backlog_does_not_date_an_old_alarm_now() {
+    let (scene, old_ms) = (Scene::new().await, NOW_MS - 30 * DAY_MS);
+    scene.write([old_ms; 2]).await;
+    let (consumer, mut records) = (scene.member.consumer(), Vec::new());
+    consumer.subscribe(&scene.topics).await.unwrap();
+    while records.len() < 2 {
+        records.extend(consumer.poll(SECOND).await.unwrap());
+    }
+    let date = async || {
+        let dating = dating::Dating::ask(&scene.member, &scene.topics).await.unwrap();
+        Some(dating.redate(&Fix::unplaced(None, Alarms::SOS), &records[1], NOW_MS)?.time_ms)
+    };
+    assert_eq!(date().await, Some(old_ms));
+    let place = krafka::consumer::TopicPartition::new(TOPIC, 0);
+    consumer.commit_offsets([(place, krafka::consumer::OffsetAndMetadata::new(1))]).await.unwrap();
+    assert_eq!(date().await, Some(old_ms), "N332");
+}
+
 /// Where the reader goes on, behind 40,000 records of which some are from a fast clock, and the rest old.
 async fn skips_to(is_fast: fn(i64) -> bool, timely: usize) -> Option<i64> {
     let scene = Scene::new().await;

@@ -250,3 +250,29 @@ fn an_old_alarm_whose_time_is_beside_its_nested_position_is_not_dated_now() {
         assert_eq!(Vec::from_iter(parsed.unplaced().map(|it| it.2.is_ok())), [is_kept], "{row}");
     }
 }
+
+/// Whether the alarm of a row with a nested position and no time that is read would be dated now.
+fn is_dated_now(beside_position: &str, meta: &str) -> bool {
+    let (lat_column, lon_column) = (Some("gps.lat".into()), Some("gps.lon".into()));
+    let options = ReadOptions { lat_column, lon_column, ..ReadOptions::default() };
+    let gps = format!(r#"{{{beside_position}"lat":1,"lon":2}}"#);
+    let row = format!(r#"{{"vehicle":"a","alarm":"sos","gps":{gps},"meta":{{{meta}}}}}"#);
+    let parsed = body::parse(BodyFormat::JsonLines, row.as_bytes(), &options).unwrap();
+    parsed.unplaced().next().unwrap().2.is_ok_and(|it| it.time_ms == 0)
+}
+
+#[test]
+#[should_panic(expected = "N421")]
+fn open_n421_an_old_alarm_whose_time_is_in_another_object_is_not_dated_now() {
+    assert!(!is_dated_now(r#""time":1600000000,"#, ""));
+    assert!(!is_dated_now("", r#""time":1600000000"#), "N421");
+}
+
+#[test]
+#[should_panic(expected = "N332")]
+fn open_n332_an_old_alarm_with_some_other_current_time_is_not_dated_now() {
+    let exported = |time_s| format!(r#""exported_at":{time_s}"#);
+    let (old, now_s) = (r#""time":1600000000,"#, jiff::Timestamp::now().as_second());
+    assert!(!is_dated_now(old, &exported(1_700_000_000)));
+    assert!(!is_dated_now(old, &exported(now_s)), "N332");
+}

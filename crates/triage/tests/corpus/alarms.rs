@@ -336,6 +336,30 @@ fn open_N161_a_row_of_a_clock_that_is_ahead_raises_nothing_if_it_is_sent_again_a
     assert_eq!(found, "A.", "N161");
 }
 
+/// The second is the same to the cluster as a retry.
+#[test]
+#[should_panic(expected = "N161")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N161_a_second_press_of_a_stuck_clock_counts_within_two_minutes() {
+    let presses = |again_s| {
+        let rows = [100, again_s].map(|s| (s, placed(100, "sos")));
+        course(&run(&mut truck(101, rows), 3_000, true))
+    };
+    assert_eq!(presses(300), "A+.");
+    assert_eq!(presses(160), "A+.", "N161");
+}
+
+/// The second is the same to the cluster as an old row that a sound tracker sends again.
+#[test]
+#[should_panic(expected = "N161")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N161_a_second_press_counts_if_its_clock_sticks_before_the_latest_position() {
+    let found =
+        course(&run(&mut truck(200, [300, 2_000].map(|s| (s, placed(100, "sos")))), 3_000, true));
+    assert!(found.starts_with("A."), "{found}");
+    assert_eq!(found, "A.A.", "N161");
+}
+
 /// The last is the same to the cluster as a second cut.
 #[test]
 #[should_panic(expected = "N161")]
