@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** It is read with its other options, and each report is then refused (`Report::refuse`). Its alarm has the fate of that on any invalid row.
 
-**Test.** `a_bad_option_costs_a_trackers_position_but_not_its_alarm`, in `cli/tests/processes/alarms.rs`. Its first request was seen to store nothing without the fix.
+**Test.** `a_bad_option_costs_a_trackers_position_but_not_its_alarm`, in `cli/tests/processes/alarms.rs`. It was seen to fail without the fix.
 
-**Cost.** A batch with a bad option gets a refusal for each location, and not one in all. A query of over 8 KiB or a body of over 1 MiB is still refused unread.
+**Cost.** A batch with a bad option gets a refusal for each location, and not one in all. For requests that are too large, see [N437](N437-large-request-drops-an-sos.md).

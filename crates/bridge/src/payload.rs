@@ -40,11 +40,6 @@ fn is_forwarded(payload: &[u8]) -> bool {
         })
 }
 
-/// A message that is refused whole.
-pub(crate) fn refused(reason: String) -> Parsed {
-    Parsed::from_iter([Report::Refused { vehicle: None, reason }])
-}
-
 /// Whether a message can stand as a line of JSON Lines, and is not Traccar's.
 fn is_line(payload: &[u8]) -> bool {
     payload.strip_prefix(b"{").is_some_and(|rest| {
@@ -86,7 +81,8 @@ impl PayloadOptions {
 
     /// A message that cannot be read at all counts as one refused row.
     pub(crate) fn read(&self, topic: &[u8], payload: &[u8]) -> Parsed {
-        self.try_read(topic, payload).unwrap_or_else(refused)
+        self.try_read(topic, payload)
+            .unwrap_or_else(|why| Parsed::from_iter([Report::unread(payload, why)]))
     }
 
     fn try_read(&self, topic: &[u8], payload: &[u8]) -> Result<Parsed, String> {
@@ -179,6 +175,26 @@ mod tests {
             });
             assert_eq!(together, payloads.map(|it| options.read(b"", it)), "{texts:?}");
         }
+    }
+
+    /// N438
+    #[test]
+    fn the_record_of_a_refusal_tells_of_an_alarm_that_is_not_passed_on() {
+        let options =
+            PayloadOptions { payload: None, vehicle_from_topic: None, read: Default::default() };
+        let told = |payload: &str| {
+            let parsed = options.read(b"", payload.as_bytes());
+            let lines = crate::record::Line::all_unread((b"", b""), &parsed);
+            let lines = lines.map(|it| serde_json::to_string(&it).unwrap());
+            Vec::from_iter(lines.map(|it| it.contains("the alarm sos is not stored, since")))
+        };
+        let zoneless =
+            r#"{"vehicle":"a","time":"2020-06-01 10:00:00","lat":52,"lon":13,"alarm":"sos"}"#;
+        let jammed = r#"{"vehicle":"a","time":1780300800,"alarm":"sos"}"#;
+        let (quiet, nameless) = (zoneless.replace("sos", ""), jammed.replace(r#""a""#, "null"));
+        let all = format!("[{quiet},{zoneless},{jammed},{nameless}]");
+        assert_eq!(told(&all), [false, true, false, true]);
+        assert_eq!(told(&(all + &" ".repeat(PAYLOAD_BYTES_MAX))), [true]);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use convoy_core::Fix;
 use convoy_core::time::rfc3339;
 use convoy_formats::body::Parsed;
 use convoy_service::stream::Refused;
-use convoy_service::{Code, RefusalStatus};
+use convoy_service::{Code, Refusal, RefusalStatus};
 
 /// How much of a topic or of an unreadable message is kept.
 const SHOWN_BYTES_MAX: usize = 512;
@@ -28,7 +28,7 @@ pub(crate) struct Line<'a> {
     status: RefusalStatus,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     kept: bool,
-    reason: &'a str,
+    reason: Cow<'a, str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     vehicle: Option<Cow<'a, str>>,
     #[serde(flatten)]
@@ -83,7 +83,7 @@ impl<'a> Line<'a> {
             index,
             status: RefusalStatus::Invalid,
             kept: false,
-            reason,
+            reason: reason.into(),
             vehicle: vehicle.map(Into::into),
             content: Content::Unread { payload: shown(payload) },
         }
@@ -95,8 +95,15 @@ impl<'a> Line<'a> {
         parsed: &'a Parsed,
     ) -> impl Iterator<Item = Self> {
         let rows = parsed.refused.iter().zip(&parsed.refused_vehicles);
+        let mut alarmed = parsed.unplaced().peekable();
         rows.map(move |((index, why), vehicle)| {
-            Self::unread(message, *index, vehicle.as_deref(), why)
+            let line = Self::unread(message, *index, vehicle.as_deref(), why);
+            // The cluster never hears of these, so it cannot tell of their loss.
+            let lost = match alarmed.next_if(|it| it.0 == *index) {
+                Some((_, _, Err(alarms)) | (_, None, Ok(Fix { alarms, .. }))) => alarms,
+                _ => return line,
+            };
+            Self { reason: Refusal::reason_of_loss(lost, why).into(), ..line }
         })
     }
 
@@ -118,7 +125,7 @@ impl<'a> Line<'a> {
             index,
             status: refused.status,
             kept: refused.kept,
-            reason: if refused.kept { KEPT } else { &refused.reason },
+            reason: Cow::Borrowed(if refused.kept { KEPT } else { &refused.reason }),
             vehicle: Some(shown(vehicle)),
             content: Content::Fix {
                 time: rfc3339(fix.time_ms),

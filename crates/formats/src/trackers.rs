@@ -67,6 +67,15 @@ impl Report {
         }
     }
 
+    /// The refusal of a body that is not read, which tells of the alarms that it names.
+    pub fn unread(body: &[u8], reason: String) -> Self {
+        Self::Refused { vehicle: None, reason }.losing(body)
+    }
+
+    pub fn is_unplaced(&self) -> bool {
+        matches!(self, Self::Unplaced { .. })
+    }
+
     /// Has a refusal tell of the alarms in a body that was not read.
     fn losing(self, body: &[u8]) -> Self {
         match (self, alarms_in(body)) {
@@ -240,9 +249,7 @@ const FRESH_MS: Millis = 5_000;
 pub fn traccar(body: &[u8], options: &ReadOptions) -> Vec<Report> {
     let root = match Object::parse(body) {
         Ok(root) => root,
-        Err(fault) => {
-            return vec![Report::Refused { vehicle: None, reason: fault.to_string() }.losing(body)];
-        }
+        Err(fault) => return vec![Report::unread(body, fault.to_string())],
     };
     let mut request = Request::default();
     let position = root.child("position");

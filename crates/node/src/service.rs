@@ -45,6 +45,10 @@ impl Service for Node {
         Ok(self.base.hear_the_time().await?)
     }
 
+    fn measured_ms(&self) -> Option<Millis> {
+        self.base.measured_ahead_of(self.base.guessed_wall_ms())
+    }
+
     fn health(&self) -> Health {
         self.cluster.own_health()
     }

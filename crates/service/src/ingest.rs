@@ -45,6 +45,11 @@ impl Refusal {
             reason: reason.into(),
         }
     }
+
+    /// The reason of a refused row whose alarms are not stored either.
+    pub fn reason_of_loss(alarms: convoy_core::Alarms, why: &str) -> String {
+        format!("the alarm {alarms} is not stored, since {why}")
+    }
 }
 
 #[derive(

@@ -219,6 +219,12 @@ pub trait Service: Send + Sync + 'static {
         Ok(())
     }
 
+    /// While the clocks are back before a published close with no evidence for them, the time that
+    /// the cluster has measured. [`Self::now_ms`] follows the clocks then, and must date no row.
+    fn measured_ms(&self) -> Option<Millis> {
+        None
+    }
+
     /// This node's own state. It asks no peer.
     fn health(&self) -> Health;
 

@@ -3,10 +3,43 @@
 //! Each is kept as a row of its own, with the time that its tracker gave, and its position if that is
 //! valid. Senders that read rows themselves pass such an alarm on, so its fate is decided only here.
 
-use convoy_core::{Alarms, Fix, FixBatch, Verdict};
+use convoy_core::{Alarms, Fix, FixBatch, Millis, Verdict};
 use convoy_formats::Stranded;
 use convoy_formats::body::Parsed;
-use convoy_service::{Code, Refusal, RefusalStatus, Service};
+use convoy_formats::trackers::Report;
+use convoy_service::{Code, Refusal, RefusalStatus, Service, ServiceError};
+
+/// The time for a row that has none.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub time_ms: Millis,
+    /// The clocks have gone back, so a position with this time may get `retry` until they return.
+    is_ahead: bool,
+}
+
+impl Arrival {
+    pub async fn now(service: &dyn Service) -> Result<Self, ServiceError> {
+        service.learn_time().await?;
+        let (now_ms, measured_ms) = (service.now_ms(), service.measured_ms());
+        let Some(time_ms) = measured_ms else {
+            return Ok(Self { time_ms: now_ms, is_ahead: false });
+        };
+        Ok(Self { time_ms, is_ahead: time_ms > now_ms + service.charter()?.settings.ahead_ms_max })
+    }
+
+    /// Keeps an alarm that was given this time from waiting with its position.
+    pub fn spare_alarm(self, report: Report) -> Report {
+        match report {
+            Report::Position { vehicle, fix }
+                if self.is_ahead && fix.time_ms == self.time_ms && !fix.alarms.is_empty() =>
+            {
+                let reason = "it has no time, and the cluster's clocks have gone back".into();
+                Report::Unplaced { vehicle: Some(vehicle), reason, fix: Ok(fix) }
+            }
+            report => report,
+        }
+    }
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Fate {
@@ -27,23 +60,27 @@ pub struct Rescue(Vec<Alarm>);
 impl Rescue {
     /// `verdicts` are those of the body's fixes.
     pub async fn run(service: &dyn Service, parsed: &Parsed, verdicts: &[Verdict]) -> Self {
-        let (mut all, mut batch, now_ms) = (Vec::new(), FixBatch::default(), service.now_ms());
-        for (row, vehicle, sent) in stranded(parsed, verdicts) {
+        let (mut all, mut batch, mut asked) = (Vec::new(), FixBatch::default(), Vec::new());
+        let stranded = stranded(parsed, verdicts);
+        let has_timeless = stranded.iter().any(|it| matches!(it.2, Ok(Fix { time_ms: 0, .. })));
+        let arrival = if has_timeless { Arrival::now(service).await.ok() } else { None };
+        for (row, vehicle, sent) in stranded {
             let (alarms, mut fate) = (sent.map_or_else(|it| it, |it| it.alarms), Fate::Lost);
             if let (Some(vehicle), Ok(sent)) = (vehicle, sent) {
-                let time_ms = if sent.time_ms == 0 { now_ms } else { sent.time_ms };
-                let fix = Fix { time_ms, ..sent };
-                batch.push_any(vehicle, &fix).expect("its vehicle has been checked");
+                let own_ms = (sent.time_ms != 0).then_some(sent.time_ms);
+                if let Some(time_ms) = own_ms.or(arrival.map(|it| it.time_ms)) {
+                    let fix = Fix { time_ms, ..sent };
+                    batch.push_any(vehicle, &fix).expect("its vehicle has been checked");
+                    asked.push(all.len());
+                }
                 fate = Fate::Unknown;
             }
             all.push(Alarm { row, alarms, fate });
         }
         if !batch.is_empty() {
             let verdicts = service.keep_alarms(batch).await.verdicts;
-            for (alarm, verdict) in
-                all.iter_mut().filter(|it| it.fate == Fate::Unknown).zip(verdicts)
-            {
-                alarm.fate = match verdict {
+            for (at, verdict) in asked.into_iter().zip(verdicts) {
+                all[at].fate = match verdict {
                     Verdict::Kept => Fate::Stored,
                     _ if verdict.must_be_retried() => Fate::Unknown,
                     _ => Fate::Lost,
@@ -77,7 +114,7 @@ impl Rescue {
                 } else {
                     refusal.code
                 },
-                format!("the alarm {alarms} is not stored, since {why}"),
+                Refusal::reason_of_loss(alarms, why),
             ),
             Fate::Unknown => {
                 (Code::Deferred, format!("the alarm {alarms} is not known to be stored"))

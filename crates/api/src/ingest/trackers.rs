@@ -13,12 +13,13 @@ use axum::response::{IntoResponse, Response};
 use convoy_formats::ReadOptions;
 use convoy_formats::body::Parsed;
 use convoy_formats::trackers::{self, Report};
-use convoy_service::{IngestAnswer, Refusal};
+use convoy_service::{Code, IngestAnswer, Refusal, ServiceError};
 
+use super::alarms::{Arrival, Rescue};
 use super::positions::choice;
 use super::upload::Upload;
 use super::{PushBack, restore_plus, save};
-use crate::{Allowed, Api, ApiError, ApiState, scope};
+use crate::{Allowed, Api, ApiError, ApiState, Tenant, scope};
 
 const BODY_BYTES_MAX: usize = 1 << 20;
 const QUERY_BYTES_MAX: usize = 8 << 10;
@@ -86,18 +87,23 @@ pub async fn osmand_head() -> Response {
     )),
     responses((status = 200, description = "Saved, or refused for good", body = IngestAnswer)))]
 pub async fn osmand_post(
-    _: Allowed<scope::OrTenant<scope::Ingest>>,
+    caller: Allowed<scope::OrTenant<scope::Ingest>>,
     api: ApiState,
     RawQuery(query): RawQuery,
     upload: Result<Upload, ApiError>,
 ) -> Response {
-    // A position without a time is given the present one.
-    let upload = api.service.learn_time().await.map_err(ApiError::from).and(upload);
-    let (query, now_ms) = (query.unwrap_or_default(), api.service.now_ms());
-    let read = move |media_type: &str, body: &[u8]| {
-        with_options(&query, |it| trackers::osmand(&query, Some(media_type), body, now_ms, it))
+    let arrival = match Arrival::now(&*api.service).await {
+        Ok(arrival) => arrival,
+        Err(error) => return ApiError::from(error).into_response(),
     };
-    answer(&api, upload, read).await
+    let query = query.unwrap_or_default();
+    let read = move |media_type: &str, body: &[u8]| {
+        within_limits(&query, body, |body, it| {
+            let reports = trackers::osmand(&query, Some(media_type), body, arrival.time_ms, it);
+            reports.into_iter().map(|it| arrival.spare_alarm(it)).collect()
+        })
+    };
+    answer(&api, caller.tenant, upload, read).await
 }
 
 /// Take a position that a Traccar server forwards
@@ -107,14 +113,14 @@ pub async fn osmand_post(
     }})),
     responses((status = 200, description = "Saved, or refused for good", body = IngestAnswer)))]
 pub async fn traccar(
-    _: Allowed<scope::OrTenant<scope::Ingest>>,
+    caller: Allowed<scope::OrTenant<scope::Ingest>>,
     api: ApiState,
     RawQuery(query): RawQuery,
     upload: Result<Upload, ApiError>,
 ) -> Response {
     let query = query.unwrap_or_default();
-    answer(&api, upload, move |_, body| with_options(&query, |it| trackers::traccar(body, it)))
-        .await
+    let read = move |_: &str, body: &[u8]| within_limits(&query, body, trackers::traccar);
+    answer(&api, caller.tenant, upload, read).await
 }
 
 /// The refusal of a position that was sent to `/`, as Traccar's own address would take it. The
@@ -128,23 +134,48 @@ pub fn misdirected(uri: &Uri) -> Option<ApiError> {
     })
 }
 
-/// Reads with the query's options. A bad one refuses each report, but the rest still find its alarms.
-fn with_options(
+fn body_too_large() -> ApiError {
+    let message =
+        format!("a body may have {BODY_BYTES_MAX} bytes, once unpacked; send smaller ones");
+    ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message)
+}
+
+/// Reads a request. One that is too large is refused whole, unless it has alarms to keep or tell of.
+fn within_limits(
     query: &str,
-    read: impl FnOnce(&ReadOptions) -> Vec<Report>,
-) -> Result<Vec<Report>, String> {
-    if query.len() > QUERY_BYTES_MAX {
-        return Err(format!("a query may have {QUERY_BYTES_MAX} bytes"));
+    body: &[u8],
+    read: impl FnOnce(&[u8], &ReadOptions) -> Vec<Report>,
+) -> Result<Vec<Report>, ApiError> {
+    let excess = if body.len() > BODY_BYTES_MAX {
+        body_too_large()
+    } else if query.len() > QUERY_BYTES_MAX {
+        ApiError::bad_request(format!("a query may have {QUERY_BYTES_MAX} bytes"))
+    } else {
+        return Ok(with_options(query, |it| read(body, it)));
+    };
+    // Each location of a batch is read with the whole query.
+    let body_bytes_max = BODY_BYTES_MAX / query.len().div_ceil(QUERY_BYTES_MAX).max(1);
+    let (taken, unread) = body.split_at(if body.len() <= body_bytes_max { body.len() } else { 0 });
+    let reports = with_options(query, |it| read(taken, it)).into_iter();
+    let mut reports = Vec::from_iter(reports.map(|it| it.refuse(&excess.message)));
+    if !unread.is_empty() {
+        reports.push(Report::unread(unread, excess.message.clone()));
+        reports.retain(Report::is_unplaced);
     }
+    if reports.iter().any(Report::is_unplaced) { Ok(reports) } else { Err(excess) }
+}
+
+/// Reads with the query's options. A bad one refuses each report, but the rest still find its alarms.
+fn with_options(query: &str, read: impl FnOnce(&ReadOptions) -> Vec<Report>) -> Vec<Report> {
     let (mut options, mut fault) = (ReadOptions::default(), None);
     for (name, value) in form_urlencoded::parse(query.as_bytes()) {
         fault = fault.or(set_option(&mut options, &name, &value).err());
     }
     let reports = read(&options);
-    let Some(mut reason) = fault else { return Ok(reports) };
+    let Some(mut reason) = fault else { return reports };
     // Each row of a batch repeats it.
     reason.truncate(reason.floor_char_boundary(REASON_BYTES_MAX));
-    Ok(reports.into_iter().map(|it| it.refuse(&reason)).collect())
+    reports.into_iter().map(|it| it.refuse(&reason)).collect()
 }
 
 fn set_option(options: &mut ReadOptions, name: &str, value: &str) -> Result<(), String> {
@@ -169,26 +200,49 @@ fn set_option(options: &mut ReadOptions, name: &str, value: &str) -> Result<(), 
 
 async fn answer(
     api: &Arc<Api>,
+    tenant: Option<Tenant>,
     upload: Result<Upload, ApiError>,
-    read: impl FnOnce(&str, &[u8]) -> Result<Vec<Report>, String> + Send + 'static,
+    read: impl FnOnce(&str, &[u8]) -> Result<Vec<Report>, ApiError> + Clone + Send + 'static,
 ) -> Response {
     let saved = async {
-        let upload = upload?;
+        let (upload, read) = (upload?, read.clone());
         let media_type = upload.media_type.clone();
-        let body = upload.read(api, BODY_BYTES_MAX).await?;
-        let parse = move |body: &[u8]| {
-            read(&media_type, body).map(Parsed::from_iter).map_err(ApiError::bad_request)
-        };
+        // One that is too large is still searched for alarms.
+        let body = upload.read(api, api.gateway.limits.body_bytes_max.max(BODY_BYTES_MAX)).await;
+        let body =
+            body.map_err(|it| if it.code == Code::TooLarge { body_too_large() } else { it })?;
+        let parse = move |body: &[u8]| read(&media_type, body).map(Parsed::from_iter);
         save(api, body, PushBack::Always, parse).await
     };
     match saved.await {
         Err(error) if is_final(error.status) => {
-            api.gateway.unreadable_rows.inc();
-            let refusal = Refusal::new(0, error.code, error.message);
-            Json(IngestAnswer { saved: 0, refused: vec![refusal] }).into_response()
+            let of_query = read("", b"").unwrap_or_default();
+            refuse(api, tenant, error, of_query).await.into_response()
         }
         answer => answer.into_response(),
     }
+}
+
+/// Refuses a whole request for good, once the alarm that its query alone may have is stored.
+async fn refuse(
+    api: &Api,
+    tenant: Option<Tenant>,
+    error: ApiError,
+    of_query: Vec<Report>,
+) -> Result<Json<IngestAnswer>, ApiError> {
+    let mut parsed = Parsed::from_iter(of_query.into_iter().map(|it| it.refuse(&error.message)));
+    if let Some(tenant) = tenant {
+        parsed = tenant.claim(parsed);
+    }
+    let rescue = Rescue::run(&*api.service, &parsed, &[]).await;
+    if !rescue.is_final() {
+        return Err(ServiceError::Unavailable("an alarm is not known to be saved".into()).into());
+    }
+    api.gateway.unreadable_rows.inc();
+    api.gateway.lost_alarms.inc_by(rescue.lost() as u64);
+    let mut refusal = Refusal::new(0, error.code, error.message);
+    rescue.tell(&mut refusal);
+    Ok(Json(IngestAnswer { saved: 0, refused: vec![refusal] }))
 }
 
 fn is_final(status: StatusCode) -> bool {

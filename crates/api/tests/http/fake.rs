@@ -24,10 +24,13 @@ pub struct Script {
     /// What `admit` and `feed` fail with.
     pub failure: Option<ServiceError>,
     pub saved: ReceivedBatch,
+    /// What `keep_alarms` has taken.
+    pub kept_alarms: FixBatch,
     pub senders: Vec<String>,
     pub lacks_the_time: bool,
     /// How far its time is off until it has next learnt it.
     pub untold_error_ms: Millis,
+    pub measured_ms: Option<Millis>,
     /// How far stamps are ahead of its time.
     pub stamp_lead_ms: Millis,
     pub export_breaks: bool,
@@ -211,6 +214,10 @@ impl Service for Fake {
         Ok(())
     }
 
+    fn measured_ms(&self) -> Option<Millis> {
+        self.script.lock().measured_ms
+    }
+
     fn health(&self) -> Health {
         let problems = Vec::from_iter(self.check().err().map(|error| error.to_string()));
         let published = Some(*self.published.borrow());
@@ -253,6 +260,12 @@ impl Service for Fake {
         let verdicts: Vec<_> = fixes.iter().map(|(vehicle, fix)| verdict(vehicle, &fix)).collect();
         let cause = ServiceError::Unavailable("shard 3 has no leader".into());
         Ingested { retry_cause: verdicts.contains(&Verdict::Retry).then_some(cause), verdicts }
+    }
+
+    async fn keep_alarms(&self, alarms: FixBatch) -> Ingested {
+        let kept = &mut self.script.lock().kept_alarms;
+        alarms.iter().for_each(|(vehicle, fix)| kept.push_any(vehicle, &fix).unwrap());
+        Ingested { verdicts: vec![Verdict::Kept; alarms.len()], retry_cause: None }
     }
 
     async fn feed(&self, after: Option<Slice>, wait: Duration) -> Result<FeedPage> {

@@ -133,3 +133,39 @@ async fn what_is_stored_is_dated_by_a_stamp_and_not_by_the_nodes_time() {
     let times = Vec::from_iter(log["entries"].as_array().unwrap().iter().map(time));
     assert_eq!(times, vec![convoy_core::time::rfc3339(NOW_MS + 987); 5]);
 }
+
+/// N395
+#[tokio::test]
+async fn an_alarm_without_a_time_waits_until_the_node_has_learnt_the_clusters() {
+    let node = Node::open().await;
+    let rows = format!("vehicle,time,lat,lon,alarm\na,,50,8,sos\nb,{},,,sos\n", NOW_MS / 1_000);
+    let post = || node.post("/v1/positions?per_row=true", "text/csv", rows.clone());
+    let take_kept = || {
+        let kept = std::mem::take(&mut node.fake.script.lock().kept_alarms);
+        Vec::from_iter(kept.iter().map(|(id, fix)| (id[0], fix.time_ms)))
+    };
+    node.fake.script.lock().untold_error_ms = HOUR_MS;
+    node.fake.script.lock().lacks_the_time = true;
+    let refused = json(post(), 200).await["refused"].take();
+    assert_eq!([&refused[0]["status"], &refused[1]["status"]], ["retry", "invalid"]);
+    assert_eq!(take_kept(), [(b'b', NOW_MS)]);
+
+    node.fake.script.lock().lacks_the_time = false;
+    json(post(), 200).await;
+    assert_eq!(take_kept(), [(b'a', NOW_MS), (b'b', NOW_MS)]);
+}
+
+/// N395
+#[tokio::test]
+async fn while_the_clocks_are_back_an_alarm_without_a_time_is_stored_at_once_by_the_measured_one() {
+    let node = Node::open().await;
+    node.fake.script.lock().elapsed_ms = -HOUR_MS;
+    node.fake.script.lock().measured_ms = Some(NOW_MS);
+    json(node.get("/v1/osmand?id=a&lat=50&lon=8&alarm=sos"), 200).await;
+    json(node.get("/v1/osmand?id=b&alarm=sos"), 200).await;
+    json(node.post("/v1/positions", "text/csv", "vehicle,time,lat,lon,alarm\nc,,,,sos\n"), 200)
+        .await;
+    let kept = node.fake.script.lock().kept_alarms.clone();
+    let kept = Vec::from_iter(kept.iter().map(|(_, fix)| (fix.time_ms, fix.point.lat())));
+    assert_eq!(kept, [(NOW_MS, 50.0), (NOW_MS, 0.0), (NOW_MS, 0.0)]);
+}

@@ -1,6 +1,7 @@
 //! Requests that trackers, and those who check links to them, write a little differently.
 
 use reqwest::Method;
+use serde_json::json;
 use tokio::io::AsyncReadExt;
 
 use crate::access::with_tokens;
@@ -49,4 +50,48 @@ async fn a_request_that_is_not_http_is_told_why() {
     assert!(head.starts_with("HTTP/1.1 400") && body.contains("%20"), "{answer}");
     assert!(head.contains(&format!("content-length: {}", body.len())), "{answer}");
     json(node.get("/healthz").header("long", "x".repeat(66_000)), 431).await;
+}
+
+/// N437
+#[tokio::test]
+async fn the_alarm_of_a_request_that_is_too_large_is_stored_or_said_to_be_lost() {
+    let node = Node::open().await;
+    let fate = async |path: &str, body: String, encoding| {
+        let request =
+            node.post(path, "application/json", body).header("content-encoding", encoding);
+        let answer = json(request, 200).await;
+        assert_eq!(answer["saved"], 0);
+        let kept = std::mem::take(&mut node.fake.script.lock().kept_alarms);
+        let codes = answer["refused"].as_array().unwrap().iter();
+        let codes = Vec::from_iter(codes.map(|it| it["code"].as_str().unwrap()));
+        format!("{} kept, {}", kept.len(), codes.join(" "))
+    };
+    let (long, blank) = (format!("token={}", "x".repeat(9 << 10)), " ".repeat(1 << 20));
+    let location =
+        |alarm| json!({"coords": {"latitude": 50, "longitude": 8}, "extras": {"alarm": alarm}});
+    let batch = json!({"device_id": "a", "location": [location(""), location("sos")]}).to_string();
+    let forwarded =
+        json!({"device": {"uniqueId": "a"}, "position": {"attributes": {"alarm": "sos"}}});
+    let (pressed, mut wrong) = ("/v1/osmand?id=a&lat=50&lon=8&alarm=sos", Vec::new());
+    for (path, body, encoding, expected) in [
+        (&*format!("{pressed}&{long}"), String::new(), "", "1 kept, invalid"),
+        (&format!("/v1/osmand?{long}"), batch.clone(), "", "1 kept, invalid invalid"),
+        (&format!("/v1/traccar?{long}"), forwarded.to_string(), "", "1 kept, invalid"),
+        (
+            &format!("/v1/osmand?{long}"),
+            batch.clone() + &blank[..600_000],
+            "",
+            "0 kept, alarm_lost",
+        ),
+        ("/v1/osmand", batch.clone() + &blank, "", "0 kept, alarm_lost"),
+        ("/v1/traccar", forwarded.to_string() + &blank, "", "0 kept, alarm_lost"),
+        (pressed, batch.clone() + &blank, "", "1 kept, invalid alarm_lost"),
+        (pressed, "{}".into(), "gzip", "1 kept, invalid"),
+        (pressed, "{}".into(), "br", "1 kept, unsupported"),
+        ("/v1/osmand", batch.replace("sos", "") + &blank, "", "0 kept, too_large"),
+    ] {
+        let found = fate(path, body, encoding).await;
+        wrong.extend((found != expected).then(|| format!("{path:.40}: {found}, not {expected}")));
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
 }

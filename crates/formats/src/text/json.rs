@@ -330,9 +330,14 @@ impl<'a> Parser<'a> {
 pub(crate) fn alarms_in(text: &[u8]) -> convoy_core::Alarms {
     let is_key =
         |it: &[u8]| it.eq_ignore_ascii_case(b"alarm") || it.eq_ignore_ascii_case(b"alarms");
-    let mut parts = text.split(|it| *it == b'"').skip_while(|it| !is_key(it)).skip(1);
-    let is_text = parts.next().is_some_and(|it| it.iter().all(|it| b": [\t".contains(it)));
-    convoy_core::Alarms::named_in(parts.next().filter(|_| is_text).unwrap_or_default())
+    let (mut parts, mut alarms) = (text.split(|it| *it == b'"'), convoy_core::Alarms::NONE);
+    while parts.any(is_key) {
+        let is_text = parts.next().is_some_and(|it| it.iter().all(|it| b": [\t".contains(it)));
+        if is_text && let Some(value) = parts.next() {
+            alarms = alarms.union(convoy_core::Alarms::named_in(value));
+        }
+    }
+    alarms
 }
 
 /// Refuses each of the objects on a line, or else the line.

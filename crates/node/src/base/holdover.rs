@@ -92,12 +92,38 @@ impl BaseNode {
         Some(self.anchor()?.believe(clocks_ms))
     }
 
-    /// Fails for an instant that the clocks have reached, and the cluster's time is not about to.
-    /// Whoever names it takes it for past, but fixes will still be dated before it.
+    /// The measured time on the cluster's clock, if these clocks have gone back from it to before a
+    /// published close. If this node's kernel vouches for them, the measure is taken to be wrong.
+    pub(crate) fn measured_ahead_of(&self, clocks_ms: Millis) -> Option<Millis> {
+        let charter = self.known_charter().ok()?;
+        let close_ms = charter.settings.close_of(self.meters.published.load(Relaxed));
+        if charter.clock_ms(clocks_ms + TOLERANCE_MS) >= close_ms {
+            return None;
+        }
+        let vouched_ms = self.env.clock.synchronized_ms(SLACK_MS);
+        let is_vouched_for = vouched_ms.is_some_and(|it| (it - clocks_ms).abs() <= SLACK_MS);
+        let measured_ms = self.anchor()?.measured_ms;
+        (measured_ms - clocks_ms > SLACK_MS && !is_vouched_for)
+            .then(|| charter.clock_ms(measured_ms))
+    }
+
+    /// Fails for an instant that the clocks or the measured time have reached, and the cluster's time
+    /// is not about to. Whoever names it takes it for past, but fixes will still be dated before it.
     pub(crate) fn require_undisputed(&self, instant_ms: Millis) -> Result<()> {
-        let charter = self.known_charter()?;
+        let (charter, agreed_ms) = (self.known_charter()?, self.agreed_clocks_ms());
+        let close_ms = charter.settings.close_of(self.meters.published.load(Relaxed));
+        let slowest_ms = agreed_ms.unwrap_or(Millis::MAX).min(self.guessed_wall_ms());
+        let slack_ms = SLACK_MS * Millis::from(charter.clock_speed);
+        if let Some(measured_ms) = self.measured_ahead_of(slowest_ms)
+            && (close_ms + 1..=measured_ms + slack_ms).contains(&instant_ms)
+        {
+            let [instant, close] = [instant_ms, close_ms].map(rfc3339);
+            return Err(unavailable(format!(
+                "{instant} has passed, but the clocks have gone back, and only the time until {close} is final"
+            )));
+        }
         // It hears of the others' step a moment after its own.
-        let clocks_ms = self.agreed_clocks_ms().unwrap_or(Millis::MIN).max(self.wall_ms());
+        let clocks_ms = agreed_ms.unwrap_or(Millis::MIN).max(self.wall_ms());
         let [own_ms, theirs_ms] =
             [self.guessed_wall_ms(), clocks_ms].map(|it| charter.clock_ms(it + TOLERANCE_MS));
         let is_followed = clocks_ms - self.guessed_wall_ms() <= TOLERANCE_MS;

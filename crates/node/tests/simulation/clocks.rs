@@ -381,3 +381,38 @@ fn the_time_that_readers_get_waits_out_a_small_step_back_and_follows_a_large_one
         assert!(times().iter().all(|now_ms| (now_ms - expected_ms).abs() < 1_000));
     });
 }
+
+/// N395. The step ends as the clocks return, or as the kernels vouch for them.
+#[test]
+fn clocks_that_are_back_before_a_close_date_no_row_and_make_no_later_window_final() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 4).await;
+        sleep(seconds(30.0)).await;
+        let is_measuring = || cluster.nodes().iter().any(|it| it.measured_ms().is_some());
+        set_clocks(&cluster, 3..4, -3_600_000);
+        sleep(seconds(3.0)).await;
+        assert!(!is_measuring());
+
+        let before_ms = cluster.now_ms() - 2 * cluster.charter().settings.slice_ms;
+        set_clocks(&cluster, 0..4, -3_600_000);
+        sleep(seconds(20.0)).await;
+        for node in cluster.nodes() {
+            let until_ms = cluster.now_ms() - 1;
+            let refusal = node.export(0, until_ms).await.err().expect("the window is not final");
+            assert!(refusal.to_string().contains("have gone back"), "{refusal}");
+            assert!((node.measured_ms().unwrap() - until_ms).abs() < 2_000);
+            for until_ms in [before_ms, convoy_core::time::TIME_END_MS] {
+                node.export(0, until_ms).await.unwrap().try_collect::<Vec<_>>().await.unwrap();
+            }
+        }
+
+        match seed {
+            0 => set_clocks(&cluster, 0..4, 0),
+            _ => {
+                cluster.servers.iter().for_each(|it| it.kernel.is_synchronized.store(true, Relaxed))
+            }
+        }
+        sleep(seconds(5.0)).await;
+        assert!(!is_measuring());
+    });
+}
