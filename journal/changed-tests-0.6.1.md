@@ -160,7 +160,7 @@ The rows that say "mended" or "restored" are its own changes, which nobody else 
 
 Each of 25 new or moved scripts gave its verdict two or three times on a loaded machine, once with three at a time on two cores. Those in `open` showed their bug's own symptom.
 Of six later ones, N432's could not set its scene in about one run of four. It had missed [a second name of the file](bugs/N432-lost-file-of-a-held-start-stops-a-webhook.md), which it now deletes too. Its verdict is unchanged.
-The 11 new simulations of nodes, among them `open_t10_*`, `open_k25_*` and `open_n200_*`, passed 21 runs of 21. CI does not seed `select!`, so they vary from run to run.
+The 11 new simulations of nodes, among them `open_t10_*`, `open_k25_*` and `open_n200_*`, passed 21 runs of 21. They vary from run to run only in a build without CI's [flag](simulation.md#replay).
 
 ### X3, X5, and three labels of [0.6.0's rows](rows-of-0.6.0.md)
 

@@ -14,8 +14,7 @@ State: open. None has been reproduced, unless it says so.
 - Acknowledged alerts that outlive the retention return to attention. A lost partition's unhandled alerts leave the board.
 - A replay omits an SOS with no earlier fix in view. With `retain 10min`, `verify` skipped routes in 7 of 14 runs.
 - After K45's fix, at a load of about 140, `twelve-nodes` did not recover in 90 s, and `routes` stalled ingest for 3.7 s at a power loss. On three cores, builds from before and after that fix passed `twelve-nodes` alike. The slack, which lengthens a failover on a late cluster, may explain the stall.
-- Reproduced in the simulation only, in 5 of 30 runs of `SIM_SEEDS=887..888 promises_hold_under_random_faults`: a shard stays without a leader for minutes after the faults, and in the end no node asks for `trust-disk`. In the run that was traced, it had been handed over during a change of voters, all nodes lost power, and the heir's disk was then damaged. The cause is unknown. The other seeds below 1,000 passed once each. A lone seed also fails with `too few warnings`, which means nothing.
-- Reproduced by N432's script, in about one run of four: a file of alerts is deleted on every copy and marked as lost, and every node still serves its events after restarts, where the other runs get 409. Their source is unknown. The script then sets its scene anew.
+- Seen with N432's script: if a file of alerts is deleted from every log's folder just after history has taken it over, the nodes log it as lost, though history has it and serves it. By reading, status lists it until the next checkpoint.
 - By reading, in the last fixes: a zone that is redrawn in an outage judges every slice that was held up (N404). A Kafka alarm that was dated anew may count twice if it is sent again with its zone.
 - At a load of about 200 on 32 cores, the scenario `burst` broke `Answered` once: the answers to 28,000 rows ended before their bodies did. No position was lost. The runner was 6.6 s behind, and a node that needs room drops a client that has read nothing for 1 s, which would explain it. That was not confirmed.
 - Seen by a tester, without a script: with a store that hangs, `status --wait` succeeds while issued tokens get 503. A lone CSV row can lose its SOS if its commas match the count of `columns` (N393).
