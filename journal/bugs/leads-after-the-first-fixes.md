@@ -16,6 +16,5 @@ State: open. None has been reproduced, unless it says so.
 - After K45's fix, at a load of about 140, `twelve-nodes` did not recover in 90 s, and `routes` stalled ingest for 3.7 s at a power loss. On three cores, builds from before and after that fix passed `twelve-nodes` alike. The slack, which lengthens a failover on a late cluster, may explain the stall.
 - Seen with N432's script: if a file of alerts is deleted from every log's folder just after history has taken it over, the nodes log it as lost, though history has it and serves it. By reading, status lists it until the next checkpoint.
 - By reading, in the last fixes: a zone that is redrawn in an outage judges every slice that was held up (N404). A Kafka alarm that was dated anew may count twice if it is sent again with its zone.
-- At a load of about 200 on 32 cores, the scenario `burst` broke `Answered` once: the answers to 28,000 rows ended before their bodies did. No position was lost. The runner was 6.6 s behind, and a node that needs room drops a client that has read nothing for 1 s, which would explain it. That was not confirmed.
 - Seen by a tester, without a script: with a store that hangs, `status --wait` succeeds while issued tokens get 503. A lone CSV row can lose its SOS if its commas match the count of `columns` (N393).
 - Seen in the last check of the promises: in a flood of millions of alarms, a watched truck's SOS took up to 9 s, and 17 s on crowded cores. Beside a clock that was an hour ahead, three rows that were sent 8 ms after the close were saved.
