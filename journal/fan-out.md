@@ -28,6 +28,7 @@ These are counts by arithmetic, for 1,000 gateways, 200 leaders, the brief's loa
 
 In a cluster of over 32 nodes, a wave with under 32 fixes for each leader goes whole to one hub, which merges it into its own wave. A larger wave goes straight to the leaders, so a hub's work has a bound that does not depend on the fleet.
 The hubs are the nodes with the lowest IDs that seem well to the gateway and hold no control log. Gateways need not agree on them: a wave that has another node's fixes is never passed to a hub, so there is no loop.
+A gateway tries last the hub that has failed it last, since [one may answer and yet reach no leader](bugs/N445-hub-that-cannot-call-out.md).
 
 **Cost.** A second batch interval, of up to 200 ms. And in the first 2 s of a shard's failure, a hub's answer for the other shards waits with it.
 

@@ -306,6 +306,16 @@ impl Cluster {
         self.launch(&self.servers[index], &disk, "elsewhere:1").await
     }
 
+    /// Starts a node that answers calls, but whose own go nowhere. It is none of [`Self::nodes`].
+    pub async fn start_without_egress(&self, index: usize) -> Arc<Node> {
+        let server = &self.servers[index];
+        let node = self.launch(server, &server.disk, "nowhere:1").await;
+        self.net.isolate("nowhere:1");
+        self.net.attach(&server.address);
+        self.net.serve(&server.address, node.clone());
+        node
+    }
+
     pub async fn start(&self, index: usize) {
         let server = &self.servers[index];
         let node = self.launch(server, &server.disk, &server.address).await;

@@ -35,12 +35,21 @@ pub struct Forwarder {
     /// For other tokens, and for light ones.
     queues: [Queue; 2],
     interval: Mutex<Interval>,
+    /// The hubs that have answered with a fault or not in time, the latest last.
+    failed_hubs: Mutex<Vec<Address>>,
 }
 
 impl Forwarder {
     pub fn interval(&self, node: &IngestNode) -> Duration {
         let (nodes, is_near) = (node.view().map_or(1, |view| view.size()), node.close_is_near());
         self.interval.lock().length(nodes, is_near)
+    }
+
+    /// The fault may be the shard's, or that of a hub which cannot call out. Only another hub can tell.
+    fn note_failed(&self, hub: &Address, hubs: &[Address]) {
+        let mut failed = self.failed_hubs.lock();
+        failed.retain(|it| it != hub && hubs.contains(it));
+        failed.push(hub.clone());
     }
 
     /// Queues parts for the next wave, and gives their outcomes.
@@ -99,7 +108,10 @@ fn hubs_for(node: &IngestNode, view: &View, wave: &Wave) -> Vec<Address> {
         return Vec::new();
     }
     hubs.sort_by_key(|(id, _)| xxhash_rust::xxh3::xxh3_64_with_seed(&id.to_le_bytes(), node.id));
-    hubs.into_iter().take(HUBS_TRIED).map(|(_, it)| it.address.clone()).collect()
+    hubs.truncate(HUBS_TRIED);
+    let failed = node.forwarder.failed_hubs.lock();
+    hubs.sort_by_key(|(_, hub)| failed.iter().position(|it| *it == hub.address));
+    hubs.into_iter().map(|(_, it)| it.address.clone()).collect()
 }
 
 async fn send_to_hub(node: &IngestNode, hubs: Vec<Address>, batches: Vec<Batch>, terms: Terms) {
@@ -108,14 +120,20 @@ async fn send_to_hub(node: &IngestNode, hubs: Vec<Address>, batches: Vec<Batch>,
         let mut reply = Err(Fault::Elsewhere(None));
         for (tried, hub) in hubs.iter().enumerate() {
             reply = node.call(hub, &call, body.clone()).await;
-            if reply.is_ok() {
+            if let Ok(outcomes) = &reply {
+                if outcomes.iter().any(Result::is_err) {
+                    node.forwarder.note_failed(hub, &hubs);
+                }
                 return if tried == 0 { reply } else { reply.map(Append::hedge) };
             }
         }
         reply
     };
     let reply = timeout(PATIENCE + 2 * LONGEST, try_each).await;
-    let reply = reply.unwrap_or_else(|_| Err(Fault::Slow("a hub".into())));
+    let reply = reply.unwrap_or_else(|_| {
+        node.forwarder.note_failed(&hubs[0], &hubs);
+        Err(Fault::Slow("a hub".into()))
+    });
     with_outcomes(batches, reply).for_each(|(batch, outcome)| batch.answer(&outcome));
 }
 

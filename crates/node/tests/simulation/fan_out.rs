@@ -57,6 +57,25 @@ fn a_large_clusters_gateways_call_one_hub_each_and_do_without_a_dead_one() {
     });
 }
 
+/// N445.
+#[test]
+fn gateways_leave_a_hub_that_answers_but_cannot_call_out() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found_crowded(seed, 3, 12).await;
+        let status = cluster.until("whole", Cluster::is_whole).await;
+        let free =
+            status.nodes.iter().filter(|it| !status.replicas[0].wanted.contains(&it.address));
+        let hub = &free.min_by_key(|it| (it.id.len(), &it.id)).unwrap().address;
+        let hub = cluster.servers.iter().position(|it| it.address == *hub).unwrap();
+        cluster.crash(hub);
+        let _hub = cluster.start_without_egress(hub).await;
+        sleep(seconds(5.0)).await;
+        load(&cluster).await;
+        let refused = load(&cluster).await.into_iter().filter(|it| it.0.contains(&Verdict::Retry));
+        assert_eq!(refused.count(), 0);
+    });
+}
+
 /// N26.
 #[test]
 fn shards_without_a_leader_refuse_at_once_and_cost_no_calls_until_they_are_back() {
