@@ -65,7 +65,7 @@ pub struct Round {
     pub meetings: Vec<Meeting>,
     /// The groups that have ended in what may be a depot, and where they stood.
     pub partings: Vec<(GroupId, Point)>,
-    /// In order.
+    /// Those that are watched at its close or were within it, in order.
     pub watched: Vec<Vehicle>,
     /// How many of the watched vehicles still report.
     pub heard: usize,
@@ -220,6 +220,11 @@ impl Machine {
             && self.roster.groups.is_empty()
     }
 
+    /// Whether it has guarded any vehicle in its last slice. That may go on after its watch or plan is gone.
+    pub fn is_guarding(&self) -> bool {
+        !self.state.guards.is_empty()
+    }
+
     /// Whether it has heard nothing in its last slice, and no group or call is left to look at.
     pub fn may_pass_over(&self) -> bool {
         self.state.head.deaf_slice == Some(self.slice())
@@ -322,9 +327,15 @@ impl Machine {
         watched.sort();
         let plans = state.follow_tags(&settings, &*rules);
         let mut patrol = Patrol::new(&settings, slice, plans, &watched);
-        let mut plans = walk(&patrol.vehicles);
-        patrol.released =
-            state.guards.keys().filter(move |it| plans(it).is_none()).cloned().collect();
+        let unwatched = state.follow_watches(&settings, &watched);
+        patrol.leaving =
+            unwatched.iter().filter(|it| !patrol.vehicles.contains_key(*it)).cloned().collect();
+        let (mut plans, leaving) = (walk(&patrol.vehicles), &patrol.leaving);
+        let released =
+            state.guards.keys().filter(move |it| plans(it).is_none() && !leaving.contains(*it));
+        patrol.released = released.cloned().collect();
+        watched.extend(unwatched);
+        watched.sort();
         let mut round =
             Round { patrol, watched, roster, ..Round::new(slice, settings, rules, intake) };
         if day_of(round.end_ms()) != day_of(settings.start_of(slice)) {
@@ -341,11 +352,12 @@ impl Machine {
         vehicles.extend(stands.iter().flat_map(|it| &it.1).cloned());
         vehicles.extend(round.partings.iter().flat_map(|it| &round.group(&it.0).vehicles).cloned());
         vehicles.extend(round.patrol.vehicles.keys().chain(&round.patrol.released).cloned());
+        vehicles.extend(round.patrol.leaving.iter().cloned());
         ask.vehicles = vehicles.into_iter().collect();
         ask.with_alarms = !state.guards.is_empty() || !round.patrol.vehicles.is_empty();
         // A watched vehicle that reported at the last slice's end was not remembered, so its
         // fixes from then must be in this evidence, however long a slice is.
-        if !round.patrol.vehicles.is_empty() {
+        if !round.patrol.vehicles.is_empty() || !round.patrol.leaving.is_empty() {
             ask.times_ms.start =
                 ask.times_ms.start.min(settings.start_of(slice) - WATCHED_BEFORE_MS);
         }

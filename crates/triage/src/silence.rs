@@ -154,7 +154,7 @@ impl State {
         self.head.deaf_slice = is_deaf.then_some(round.slice).or(self.head.deaf_slice);
         let open = self.alerts.keys().filter(|id| id.subject == Subject::Silent);
         let open = BTreeSet::from_iter(open.map(|id| &id.vehicle));
-        self.watches.retain(|vehicle, _| round.rules.is_watched(vehicle));
+        self.watches.retain(|vehicle, _| round.watched.binary_search(vehicle).is_ok());
         let (mut known, mut tracks) = (walk(&self.watches), walk(&evidence.tracks));
         let mut changed = Vec::new();
         for vehicle in std::mem::take(&mut round.watched) {

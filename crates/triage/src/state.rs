@@ -15,6 +15,7 @@ use crate::guard::alarms::AlarmLog;
 use crate::guard::calls::{Calls, Standing};
 use crate::guard::stored::FirstGuard;
 use crate::guard::tenures::Tenure;
+use crate::guard::watch_spans::WatchSpan;
 use crate::places::{Square, Usage};
 use crate::silence::Watch;
 use crate::standing::Stand;
@@ -134,6 +135,9 @@ pub struct State {
     pub tenures: Table<Vehicle, Vec<Tenure>>,
     /// The tags that plans named in the last slice.
     pub planned_tags: Table<String, ()>,
+    pub watch_spans: Table<Vehicle, WatchSpan>,
+    /// Whether those have been noted in an earlier slice.
+    pub knows_watches: bool,
     /// Those of the last slice. They are not saved.
     pub visits: Vec<Visit>,
 }
@@ -158,6 +162,7 @@ pub struct Changes {
     planned_tags: Rows<String, ()>,
     /// Release 0.6.0 saved none, so its own is the head's.
     former_slice: Option<Option<Slice>>,
+    watch_spans: Option<Rows<Vehicle, WatchSpan>>,
 }
 
 impl State {
@@ -165,6 +170,7 @@ impl State {
         Changes {
             head: self.head.clone(),
             former_slice: Some(self.former_slice),
+            watch_spans: self.knows_watches.then(|| self.watch_spans.save(is_whole)),
             alerts: self.alerts.save(is_whole),
             former_tenants: self.former_tenants.save(is_whole),
             tenures: self.tenures.save(is_whole),
@@ -196,7 +202,10 @@ impl State {
             former_slice,
             tenures,
             planned_tags,
+            watch_spans,
         } = changes;
+        self.knows_watches = watch_spans.is_some();
+        self.watch_spans.load(watch_spans.unwrap_or_default());
         self.former_slice = former_slice.unwrap_or(Some(head.slice));
         self.head = head;
         self.alerts.load(alerts);

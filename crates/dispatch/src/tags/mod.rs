@@ -326,6 +326,13 @@ impl Tags {
         Self::from_file(csv.as_bytes()).unwrap()
     }
 
+    /// Saves a file as a request does.
+    #[cfg(test)]
+    pub async fn post(dispatch: &Arc<crate::Dispatch>, csv: &str) {
+        let edits = Arc::new(rows::read_csv(csv.as_bytes()).unwrap());
+        save::save(dispatch, &edits, None).await.unwrap();
+    }
+
     /// The changes that give these to a cluster which has no tags.
     #[cfg(test)]
     pub fn records(&self) -> Vec<convoy_service::RecordChange> {

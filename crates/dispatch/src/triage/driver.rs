@@ -162,7 +162,8 @@ impl Driver {
         while machine.slice() < through {
             // A cluster that has been stopped for months publishes millions of empty slices.
             let empty = slices.peek().map_or(through, |it| through.min(it.slice - 1));
-            let empty = if watches { self.empty_through.min(Some(empty)) } else { Some(empty) };
+            let needs_fixes = watches || machine.is_guarding();
+            let empty = if needs_fixes { self.empty_through.min(Some(empty)) } else { Some(empty) };
             // New rules may begin the guard of a vehicle that is dark, so their first slice is taken.
             let empty = empty.filter(|_| machine.slice() > after);
             match empty.filter(|it| *it > machine.slice() + 1) {

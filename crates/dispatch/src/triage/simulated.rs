@@ -9,7 +9,7 @@ use convoy_core::{Alarms, Fix, FixBatch, Millis, Point, Slice, SliceEvents};
 use convoy_service::Service;
 use convoy_simulation::cluster::Cluster;
 use convoy_simulation::{runner, seconds, traffic};
-use convoy_triage::{Entry, Local};
+use convoy_triage::{Entry, Local, Rule, Weights};
 use futures::TryStreamExt;
 use rand::prelude::*;
 use tokio::task::JoinSet;
@@ -201,6 +201,47 @@ fn a_replay_finds_the_same_after_a_stop_of_all_nodes_and_with_a_mute() {
 #[test]
 fn a_long_stop_is_passed_over_with_a_watched_truck_and_a_replay_finds_the_same() {
     runner::run_all(0..1, async |seed| stop_and_mute(seed, 7_200).await);
+}
+
+/// Nobody else is guarded, and triage takes the slices after the end of the watch all at once.
+#[test]
+fn the_last_minute_of_the_last_watch_is_judged_by_triage_that_is_behind() {
+    runner::run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let node = cluster.node(0).unwrap();
+        node.change_records(Tags::from_csv(TAGS).records()).await.unwrap();
+        let weights = Weights { risk_zones: ["depot".into()].into(), ..Weights::default() };
+        let drawing = vec![
+            store::put("zone/depot", &crate::testing::rules(Vec::new()).zones[0].shape),
+            store::put(super::weights::KEY, &weights),
+            store::put(rules::HEAD_KEY, &()),
+        ];
+        node.change_records(drawing).await.unwrap();
+        let start = || Vec::from_iter((0..3).map(|index| start_dispatch(&cluster, index)));
+        let mut duties = start();
+        for step in 0..60 {
+            // It is in the zone from the last fix of its watch on.
+            let point = Point::from_degrees(50.5, 10.0 + 1e-3 * (step as f64 - 25.5));
+            let mut batch = FixBatch::default();
+            batch.push(b"lone", &Fix::new(cluster.now_ms(), point)).unwrap();
+            traffic::deliver(cluster.clone(), Arc::default(), batch, step).await;
+            pass(&cluster, 5).await;
+            if step == 26 {
+                duties.clear();
+                Tags::post(&Dispatch::new(node.clone()), &TAGS.replace("true", "false")).await;
+            }
+        }
+        duties.extend(start());
+        pass(&cluster, 20).await;
+
+        let (first, last) = (cluster.charter().first_slice, node.published().await.unwrap() - 2);
+        let found = Dispatch::new(node.clone()).page(first - 1, last).await.unwrap().slices;
+        let found = Vec::from_iter(found.into_values().flat_map(|it| it.entries));
+        let raised = found.iter().filter(|it| it.raised.is_some());
+        let rules = raised.map(|it| it.assessment.incident.subject.rule());
+        assert_eq!(Vec::from_iter(rules), [Some(Rule::Entry)]);
+        assert_eq!(found, replay(&*node, last).await);
+    });
 }
 
 #[test]

@@ -230,7 +230,8 @@ impl State {
     /// The alarms of some time that count for a vehicle, if it was guarded in the last slice or is in the next.
     fn heeded(&self, vehicle: &Vehicle, guarded: &Plans, time_ms: Millis) -> Option<Alarms> {
         // It may have been told before its guard ended.
-        let (guard, plans) = (self.guards.get(vehicle), guarded.get(vehicle));
+        let guard = self.guards.get(vehicle).filter(|_| !self.was_leaving(vehicle));
+        let plans = guarded.get(vehicle);
         let planned = plans.map(|it| planned_after(it, time_ms));
         let all = planned.into_iter().chain(guard.map(|it| it.alarms.planned));
         let all = all.fold(*GRAVE, Alarms::union);

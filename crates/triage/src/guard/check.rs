@@ -14,6 +14,7 @@ use super::plan::Plan;
 use super::rule::Finding::{self, Broken, IfLonely, Kept};
 use super::rule::Rule;
 use super::scene::Scene;
+use super::watch_spans::WatchSpan;
 use super::{Guard, LOOK_BACK_MS, crossing, fence, track};
 use crate::machine::{Round, WATCHED_BEFORE_MS};
 use crate::state::State;
@@ -85,7 +86,12 @@ impl Guard {
         found.note(scene, Rule::Corridor, detour);
         found.note(scene, Rule::Exit, self.secured.exit(scene));
         let is_first = !self.has_past && earlier.len() < 2;
-        found.note(scene, Rule::Leap, self.trace.leap(scene, is_first));
+        let leap = self.trace.leap(scene, is_first);
+        found.note(
+            scene,
+            Rule::Leap,
+            leap.filter(|it| matches!(it, Kept) || !scene.is_off_watch()),
+        );
         self.has_past |= !earlier.is_empty();
         self.trace.follow_repeats(scene);
         found.note(scene, Rule::Frozen, self.trace.frozen(fix));
@@ -138,7 +144,7 @@ impl State {
         &self,
         round: &mut Round,
         (seen, evidence): (&[Fix], &Evidence),
-        (vehicle, plans): (&Vehicle, &[Arc<Plan>]),
+        (vehicle, plans, watch): (&Vehicle, &[Arc<Plan>], Option<WatchSpan>),
         guard: &mut Guard,
     ) {
         let now_ms = round.end_ms();
@@ -160,9 +166,11 @@ impl State {
                 || (guard.contact.is_silence
                     && seen.last() != guard.contact.last.last()
                     && !seen.is_empty())
+                // The silence has ended with the watch, and nothing is to take its place.
+                || (guard.contact.is_silence && round.patrol.leaving.contains(vehicle))
                 || self.awaits_silence(vehicle));
 
-        let end = Scene::new(round, vehicle, plans, &track);
+        let end = Scene { watch, ..Scene::new(round, vehicle, plans, &track) };
         let entries =
             Vec::from_iter(round.patrol.open(vehicle, Subject::Guard(Rule::Entry)).cloned());
         for id in &entries {

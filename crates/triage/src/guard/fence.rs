@@ -144,8 +144,12 @@ impl Visits {
             let since = scene.track.partition_point(|it| Some(it.time_ms) <= left_ms);
             let crossing =
                 || crossing::crossing(&Scene { track: &scene.track[since..], ..*scene }, zone);
-            let counts = |it: &Fix| is_forbidden(&Scene { now_ms: it.time_ms, ..*scene }, zone);
-            Some((zone.clone(), scene.within(zone).or_else(|| crossing().filter(counts))?))
+            let counts = |it: &Fix| {
+                let then = Scene { now_ms: it.time_ms, ..*scene };
+                is_forbidden(&then, zone) && !then.is_off_watch()
+            };
+            let within = scene.within(zone).filter(|_| !scene.is_off_watch());
+            Some((zone.clone(), within.or_else(|| crossing().filter(counts))?))
         };
         let entries = Vec::from_iter(self.others(scene, near).filter_map(entry));
         let first = entries.first().map(|it| it.1);

@@ -25,6 +25,7 @@ pub mod stored;
 pub mod tail;
 pub mod tenures;
 mod track;
+pub mod watch_spans;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -80,6 +81,8 @@ pub struct Patrol {
     pub vehicles: Plans,
     /// All their plans.
     plans: Arc<Plans>,
+    /// Those that are guarded besides, for the last fixes of a watch that has ended. Their alarms do not count.
+    pub leaving: BTreeSet<Vehicle>,
     /// Those whose guard ends with this slice.
     pub released: Vec<Vehicle>,
     /// The open alerts of single vehicles.
@@ -179,7 +182,9 @@ impl State {
     pub fn patrol(&mut self, round: &mut Round, evidence: &Evidence) {
         let renewed = self.forget_erased(round, evidence);
         self.hear_alarms(round, &evidence.alarms, &evidence.tracks);
-        let vehicles = std::mem::take(&mut round.patrol.vehicles);
+        let mut vehicles = std::mem::take(&mut round.patrol.vehicles);
+        self.note_leaving(&round.patrol.leaving);
+        vehicles.extend(round.patrol.leaving.iter().map(|it| (it.clone(), Vec::new())));
         round.patrol.released.iter().for_each(|it| _ = self.guards.remove(it));
         for id in self.alerts.keys().filter(|it| it.subject.is_of_triage()) {
             // Nothing is left by which to tell when such a breach is over.
@@ -192,12 +197,15 @@ impl State {
             round.patrol.open.entry(id.vehicle.clone()).or_default().push(id.clone());
             let is_raised =
                 round.cases.get(id).is_some_and(|it| it.assessment.raised == round.slice);
-            if id.subject != Subject::Silent && !is_raised && !vehicles.contains_key(&id.vehicle) {
+            let is_unguarded = !vehicles.contains_key(&id.vehicle)
+                || (id.subject == Subject::Guard(Rule::Alarm)
+                    && round.patrol.leaving.contains(&id.vehicle));
+            if id.subject != Subject::Silent && !is_raised && is_unguarded {
                 self.end_breach(round, id, SilenceEnd::Unguarded, None);
             }
         }
         let (mut known, mut changed) = (walk(&self.guards), Vec::new());
-        let mut tracks = walk(&evidence.tracks);
+        let (mut tracks, mut watches) = (walk(&evidence.tracks), walk(&self.watch_spans));
         // A crossing may be confirmed after the plan that forbade it has been replaced.
         let all_plans = round.patrol.plans.clone();
         let mut all_plans = walk(&all_plans);
@@ -209,12 +217,17 @@ impl State {
             guard.alarms.planned =
                 alarms::planned_after(&plans, round.settings.close_of(round.slice));
             let plans = all_plans(&vehicle).map_or(&[][..], |it| it);
-            self.check(round, (seen, evidence), (&vehicle, plans), &mut guard);
+            self.check(
+                round,
+                (seen, evidence),
+                (&vehicle, plans, watches(&vehicle).copied()),
+                &mut guard,
+            );
             if before != Some(&guard) {
                 changed.push((vehicle, guard));
             }
         }
-        drop(known);
+        drop((known, watches));
         round.inquire_into_repeats();
         round.inquire_into_sleepers();
         changed.into_iter().for_each(|(vehicle, guard)| self.guards.put(vehicle, guard));

@@ -7,6 +7,7 @@ use convoy_core::{Fix, Millis, Point, Vehicle};
 use super::plan::{Corridor, Plan};
 use super::rule::Finding::{self, Broken, Kept};
 use super::rule::graver;
+use super::watch_spans::WatchSpan;
 use crate::last_leg::LEG_MS;
 use crate::machine::Round;
 
@@ -27,6 +28,7 @@ pub struct Scene<'a> {
     pub all_plans: &'a [Arc<Plan>],
     /// Whether those that it has by its tenant's tags count.
     pub with_declared: bool,
+    pub watch: Option<WatchSpan>,
     /// That of its last fix, or the slice's end.
     pub now_ms: Millis,
     /// Its latest fixes until then.
@@ -58,13 +60,26 @@ impl<'a> Scene<'a> {
         all_plans: &'a [Arc<Plan>],
         track: &'a [Fix],
     ) -> Self {
-        Self { round, vehicle, all_plans, with_declared: true, now_ms: round.end_ms(), track }
+        Self {
+            round,
+            vehicle,
+            all_plans,
+            with_declared: true,
+            watch: None,
+            now_ms: round.end_ms(),
+            track,
+        }
     }
 
     /// Those in force.
     pub fn plans(self) -> impl Iterator<Item = &'a Arc<Plan>> + Clone {
         let in_force = self.all_plans.iter().filter(move |it| it.span_ms.contains(&self.now_ms));
         in_force.filter(move |it| self.with_declared || !it.is_declared)
+    }
+
+    /// Whether this instant lies before or after its watch, and has no plan either.
+    pub fn is_off_watch(&self) -> bool {
+        self.watch.is_some_and(|it| !it.covers(self.now_ms)) && self.plans().next().is_none()
     }
 
     /// The same without the plans that its tenant's tags give it, if it has any and the service guards it anyway.

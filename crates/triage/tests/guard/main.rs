@@ -7,6 +7,7 @@ mod erased;
 mod rough_tracks;
 mod stage;
 mod towns;
+mod watches;
 
 use convoy_core::Fix;
 use convoy_core::evidence::Evidence;
@@ -405,11 +406,11 @@ fn open_n311_a_zone_that_was_left_just_before_the_upgrade_is_not_entered_again()
     for seed in stage::seeds() {
         let (mut local, ended) =
             (story.record(seed, false), stage::breaches(&story.play(seed, false))[1].0);
-        // Release 0.6.0 saved nothing of that zone, and none of the last field.
+        // Release 0.6.0 saved nothing of that zone, and none of the last two fields.
         let mut saved =
             postcard::to_stdvec(&Local::new(&Default::default(), ended).machine().save(true))
                 .unwrap();
-        saved.splice(saved.len() - 2.., [0; 8]);
+        saved.splice(saved.len() - 3.., [0; 8]);
         *local.machine() =
             Machine::load([postcard::from_bytes(&saved).unwrap()], Default::default());
         let entries = Vec::from_iter((ended + 1..30).flat_map(|it| story.take(&mut local, it)));

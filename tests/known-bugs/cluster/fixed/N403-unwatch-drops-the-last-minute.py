@@ -10,15 +10,16 @@ Expected: an `entry` for `was` alone. Got: one for `will-be` alone.
 
 from access_kit import *
 
-cluster = Cluster(3500, nodes=1, speed=10, flags=["--shards", "1"]).boot()
+cluster = Cluster(3500, nodes=1, speed=5, flags=["--shards", "1"]).boot()
 corners = [(2000, 49.9), (2400, 49.9), (2400, 50.2), (2000, 50.2), (2000, 49.9)]
 cluster.ok("PUT", "/v1/zones/bad", {"type": "Polygon", "coordinates": [[[east(x), lat] for x, lat in corners]]})
 cluster.ok("PUT", "/v1/priorities", {"risk_zones": ["bad"]})
 cluster.ok("POST", "/v1/tags", [{"vehicle": "was", "watched": True}])
+cluster.await_triage(cluster.now() - 50_000)
 began = cluster.drive(lambda s: [("was", 50, east(20 * s)), ("will-be", 50.1, east(20 * s))], 400)
 cluster.sleep_until(began + (200_000 if CONTROL else 135_000))
 cluster.ok("POST", "/v1/tags", [{"vehicle": "was", "watched": False}, {"vehicle": "will-be", "watched": True}])
-cluster.sleep_until(began + 280_000)
+cluster.await_triage(began + 220_000)
 events = cluster.feed(query="triage=true")[1]
 need(not cluster.unsaved, "not every fix was saved")
 told = {(it["vehicle"], it["reason"]) for it in events if it["type"] == "guard.started"}
