@@ -68,6 +68,12 @@ impl Segment {
         Self { name: object.name.clone(), level: FETCHED_LEVEL, ..self }
     }
 
+    /// Whether a file is a later form of this object.
+    pub fn is_rewritten_as(&self, file_name: &str) -> bool {
+        file_name.split('.').next() == Some(&self.name)
+            && Catalog::born(file_name) > Some(self.born)
+    }
+
     /// Whether it replaces an object, and is not one yet. Until then that object must stay.
     pub fn is_owed_to_store(&self) -> bool {
         self.level == FETCHED_LEVEL && self.remote.is_none()

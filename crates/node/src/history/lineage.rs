@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::Millis;
 use convoy_history::{
-    Catalog, Edit, Fate, Journal, JournalEntry, Kind, Lineage, Statement, Timeline, has_all_since,
+    Catalog, Edit, Fate, Journal, JournalEntry, Kind, Lineage, Segment, Timeline, has_all_since,
 };
 use convoy_replica::Replica;
 use convoy_service::Descent;
@@ -302,6 +302,9 @@ impl Heir<'_> {
         let authors = authors(&lineage, journal, stored.own);
         let binds = |it: &Timeline| *it == stored.own || authors.contains(it);
         self.replay(journal, binds).await?;
+        if lineage.is_drill() && self.history.is_shard(self.node)? {
+            self.repeat(&lineage, journal.clone(), (&[], true)).await?;
+        }
         self.learn_periods(journal.iter().copied().filter(|it| binds(&it.0)).collect()).await?;
         self.edit(|catalog| {
             let mut lineage = catalog.lineage.clone();
@@ -312,22 +315,24 @@ impl Heir<'_> {
         })
         .await?;
         let (mut is_settled, is_owner) = (true, lineage.has_taken().next().is_some());
-        for author in authors.into_iter().filter(|_| !is_owner) {
-            if journal.contains(&(author, JournalEntry::Statement))
-                && let Some(statement) = stored.statement_of(author).await?
-            {
-                is_settled &= self.inherit(author, &statement).await?;
+        // Its own statement is ahead of a log that has gone on from a stale copy.
+        for author in authors.into_iter().filter(|_| !is_owner).chain([stored.own]) {
+            if journal.contains(&(author, JournalEntry::Statement)) {
+                is_settled &= self.inherit(stored, author).await?;
             }
         }
         Ok(is_settled)
     }
 
-    /// Lets go of the objects that a statement explains, and that are really gone.
-    async fn inherit(&self, author: Timeline, statement: &Statement) -> Result<bool> {
+    /// Lets go of the objects that an author's statement explains, and that are really gone. Says if
+    /// that is all done, or else retention has yet to catch up.
+    pub(super) async fn inherit(&self, stored: &Stored<'_>, author: Timeline) -> Result<bool> {
+        let Some(statement) = stored.statement_of(author).await? else { return Ok(true) };
         let (node, group, catalog) = (self.node, self.history.group, self.history.catalog());
         let keep_from_ms = self.history.log.keep_from_ms(&node.known_charter()?.settings).await;
         let mut expired = None;
-        for old in catalog.segments.iter().rev().filter(|it| catalog.is_inherited(it)) {
+        let may_explain = |it: &&Segment| it.remote == Some(author) || catalog.is_inherited(it);
+        for old in catalog.segments.iter().rev().filter(may_explain) {
             let fate = statement.fate(author, old, &catalog, keep_from_ms);
             let is_covered = |until_ms| expired.is_some_and(|(_, it)| it >= until_ms);
             match fate {

@@ -18,7 +18,7 @@ pub mod logs;
 mod loss;
 pub mod machine;
 pub mod missed;
-mod periods;
+pub mod periods;
 pub mod read;
 mod recall;
 pub mod remote;

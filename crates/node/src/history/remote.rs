@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_history::{Catalog, Segment, Timeline};
+use convoy_history::{Catalog, Edit, Segment, Timeline};
 use convoy_replica::{GroupId, Replica};
 use futures::TryStreamExt;
 use object_store::path::Path;
@@ -26,6 +26,8 @@ use super::HistoryNode;
 use super::bucket::{Uplink, ask, require};
 use super::folder::pieces;
 use super::journal::Stored;
+use super::lineage::Heir;
+use super::machine::commit;
 use super::takeover::{announce_deletion, delete};
 use super::{GRACE, History, Job, pace};
 use crate::RemoteStore;
@@ -105,7 +107,7 @@ pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica
             let is_due = swept.is_none_or(|at| at.elapsed() > SWEEP_EVERY);
             if is_due || history.state.lock().needs_sweep() {
                 swept = None;
-                sweep(node, history, store, heard_at).await?;
+                sweep(Heir { node, history, replica }, store, heard_at).await?;
                 swept = Some(Instant::now());
             }
             upload_next(node, history, store, &mut uplink).await
@@ -180,6 +182,13 @@ pub(super) async fn has_any(
     Ok(require(objects.list(Some(&folder(timeline, group))).try_next()).await?.is_some())
 }
 
+/// The latest version of a log's catalog that has given birth to one of a timeline's objects.
+async fn last_born(stored: &Stored<'_>, group: GroupId) -> Result<Option<u64>> {
+    let listing = stored.objects.list(Some(&folder(stored.own, group)));
+    let objects = require(listing.try_collect::<Vec<_>>()).await?;
+    Ok(objects.iter().filter_map(|it| Catalog::born(file_name(it))).max())
+}
+
 /// A timeline's objects of the logs from `first` on.
 pub(super) async fn of_logs_from(
     store: &RemoteStore,
@@ -199,12 +208,11 @@ pub(super) async fn of_logs_from(
 
 /// Deletes the objects that no catalog will list again, by the same rule as files on disk, and
 /// misses those that it lists.
-async fn sweep(
-    node: &HistoryNode,
-    history: &History,
-    store: &RemoteStore,
-    heard_at: Instant,
-) -> Result<()> {
+///
+/// A log that has gone on from a stale copy is behind its own objects. So it first learns what became
+/// of those that it misses, from the statement that a deletion would overwrite.
+async fn sweep(heir: Heir<'_>, store: &RemoteStore, heard_at: Instant) -> Result<()> {
+    let Heir { node, history, .. } = heir;
     let (catalog, kept, mut is_final) = {
         let state = history.state.lock();
         (state.catalog.clone(), state.names_in_use(), state.is_sweepable())
@@ -212,13 +220,30 @@ async fn sweep(
     let taken = BTreeSet::from_iter(catalog.lineage.has_taken());
     let Survey { mut strays, missing } =
         survey(node, (store, history.group), (&catalog, &kept), &taken).await?;
+    let stored = Stored::of(node, history.group)?.expect("the node has a store");
+    let is_listed = |it: &&Segment| history.state.lock().catalog.segments.contains(it);
+    let is_settled = missing.is_empty() || heir.inherit(&stored, stored.own).await?;
+    let mut is_behind = !is_settled || !missing.iter().all(is_listed);
+    // Objects from beyond its version are no strays yet, and a new erasure must leave none of them.
+    if !is_behind && catalog.erasures.iter().any(|it| it.named().is_some()) {
+        let last_born = last_born(&stored, history.group).await?;
+        is_behind = Some(catalog.version) < last_born;
+        while Some(history.catalog().version) < last_born {
+            commit(heir.replica, history.catalog().version, Edit::Replace(0..0, None)).await?;
+        }
+    }
+    if is_behind {
+        history.state.lock().swept = None;
+        return Ok(());
+    }
+    // A later form of a missing object may be the last copy of its history.
+    strays.retain(|(_, object)| !missing.iter().any(|it| it.is_rewritten_as(file_name(object))));
     strays.retain(|(_, object)| {
         let is_free =
             Instant::now() >= heard_at && !history.state.lock().is_held(file_name(object));
         is_final &= is_free;
         is_free
     });
-    let stored = Stored::of(node, history.group)?.expect("the node has a store");
     if !strays.is_empty() {
         announce_deletion(node, history, &catalog).await?;
     }

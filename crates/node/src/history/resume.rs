@@ -183,7 +183,7 @@ impl Heir<'_> {
 
     /// Repeats what binds this shard in its `journal`, which is from these sources. Returns the drills
     /// that have further erasures in it.
-    async fn repeat(
+    pub(super) async fn repeat(
         &self,
         lineage: &Lineage,
         journal: Journal,

@@ -669,6 +669,48 @@ fn a_restore_takes_a_longer_period_that_only_a_node_which_joins_later_knows_of()
     });
 }
 
+/// The first original has let objects expire under the backup's period, and the second under a shorter one.
+#[test]
+fn a_restore_with_a_longer_period_lets_go_of_only_what_its_backups_period_has_expired() {
+    run_all(0..2, async |seed| {
+        let mut story = Story::new(1).await;
+        let (original, period_s) = (story.original.clone(), [1_800, 90_000][seed as usize]);
+        order(&original, Order::Retain { seconds: period_s }).await.unwrap();
+        sleep(seconds(10.0)).await;
+        story.images = back_up(&original, "with-a-period").await;
+        let status = async |it: &Cluster| it.node(0).unwrap().status().await.unwrap();
+        let (then, founder) = (status(&original).await, &original.charter().cluster);
+        let listed = story.keys_of(founder).await;
+        if seed == 1 {
+            order(&original, Order::Retain { seconds: 1_800 }).await.unwrap();
+        }
+        for log in ["/0/", "/1/"] {
+            let has_all =
+                |keys: Vec<_>| listed.iter().all(|it| !it.contains(log) || keys.contains(it));
+            assert!(listed.iter().any(|it| it.contains(log)));
+            while has_all(story.keys_of(founder).await) {
+                sleep(seconds(1.0)).await;
+            }
+        }
+        order(&original, Order::Retain { seconds: 0 }).await.unwrap();
+        sleep(seconds(30.0)).await;
+        let (last, kept) = (status(&original).await, export(&original).await.unwrap());
+        story.restore_in_place().await;
+        sleep(seconds(120.0)).await;
+        let now = status(&original).await;
+        assert_eq!([now.fixes_retention_s, now.retention_s], [0, 0]);
+        if seed == 1 {
+            assert_eq!(now.fixes_retained_from, then.fixes_retained_from);
+            return assert_eq!(now.retained_from, then.retained_from);
+        }
+        assert!(now.problems.is_empty() && now.lost_files().is_empty(), "{:?}", now.problems);
+        assert!(now.fixes_retained_from <= last.fixes_retained_from);
+        assert!(now.retained_from > then.retained_from);
+        let rows = export(&original).await.unwrap();
+        assert!(!kept.is_empty() && kept.iter().all(|row| rows.contains(row)));
+    });
+}
+
 /// The original's retention may have been lengthened after the backup.
 #[test]
 fn no_plain_takeover_deletes_what_only_the_restores_retention_has_let_go() {
@@ -683,6 +725,26 @@ fn no_plain_takeover_deletes_what_only_the_restores_retention_has_let_go() {
         assert_eq!(export(cluster).await.unwrap(), []);
         assert!(order(cluster, TAKE_OVER).await.unwrap_err().contains("--accept-loss"));
         assert_eq!(story.inherited().await, before);
+    });
+}
+
+/// That owner's takeover was partial, so only the control log's journal names it.
+#[test]
+fn a_drill_repeats_the_erasure_of_another_owner_that_it_finds_in_the_store_after_its_start() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        let cluster = &story.original;
+        story.restore_in_place().await;
+        assert_eq!(first_export(cluster).await, story.all);
+        let shard = format!("shard-{}", convoy_detect::shard_of(b"brief", SHARDS));
+        let record = Erasure { vehicle: "brief".into(), before_ms: cluster.now_ms() }.record();
+        let entries = [("control", JournalEntry::Owner), (&shard, JournalEntry::Erased(record))];
+        for (log, entry) in entries {
+            let key = format!("journal/{}-{log}/{}", cluster.charter().cluster, entry.file_name(7));
+            story.store.put(&key.into(), Default::default()).await.unwrap();
+        }
+        sleep(seconds(60.0)).await;
+        assert_eq!(export(cluster).await.unwrap(), story.others());
     });
 }
 
@@ -934,6 +996,71 @@ async fn leave_a_last_copy(story: Story) -> Story {
     order(cluster, Order::TrustDisk).await.unwrap();
     cluster.until("there are three copies", Cluster::is_redundant).await;
     story
+}
+
+/// The copy that is left lists objects which the others have rewritten and deleted. Returns what must
+/// stay, and the new objects.
+async fn rewrite_behind_a_copy(story: &Story) -> (Vec<Row>, Vec<String>) {
+    let (cluster, vehicle) = (&story.original, super::vehicle_of_shard_0(&story.all));
+    let folder = format!("{}/1", cluster.charter().cluster);
+    let old = story.keys_of(&folder).await;
+    cluster.crash(0);
+    sleep(seconds(5.0)).await;
+    cluster.node(1).unwrap().order(Order::Erase { vehicle: vehicle.clone() }).await.unwrap();
+    sleep(seconds(200.0)).await;
+    let mut new = story.keys_of(&folder).await;
+    assert!(old.iter().any(|key| !new.contains(key)), "{old:?} {new:?}");
+    new.retain(|key| !old.contains(key));
+    assert!(!new.is_empty());
+    (1..3).for_each(|server| cluster.crash(server));
+    (1..3).for_each(|server| cluster.servers[server].disk.wipe());
+    (story.all.iter().filter(|row| row.0 != vehicle.as_bytes()).cloned().collect(), new)
+}
+
+async fn trust_the_copy(cluster: &Arc<Cluster>) {
+    for server in 0..3 {
+        cluster.start(server).await;
+    }
+    sleep(seconds(5.0)).await;
+    order(cluster, Order::TrustDisk).await.unwrap();
+    sleep(seconds(60.0)).await;
+}
+
+#[test]
+fn a_last_copy_lists_the_objects_that_were_rewritten_without_it_and_can_erase_from_them() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        let (cluster, (mut others, _)) = (&story.original, rewrite_behind_a_copy(&story).await);
+        trust_the_copy(cluster).await;
+        assert_eq!(export(cluster).await.unwrap(), others);
+        assert_eq!(erased(cluster).await.problems, [""; 0]);
+
+        let vehicle = super::vehicle_of_shard_0(&others);
+        order(cluster, Order::Erase { vehicle: vehicle.clone() }).await.unwrap();
+        sleep(seconds(10.0)).await;
+        erased(cluster).await;
+        sleep(seconds(40.0)).await;
+        assert_eq!(files_with(vehicle.as_bytes(), cluster, &story.store).await, [""; 0]);
+        others.retain(|row| row.0 != vehicle.as_bytes());
+        assert_eq!(export(cluster).await.unwrap(), others);
+    });
+}
+
+#[test]
+fn a_last_copy_that_finds_no_statement_deletes_no_later_form_of_an_object_that_it_misses() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        let (cluster, (others, new)) = (&story.original, rewrite_behind_a_copy(&story).await);
+        for key in story.keys_of("journal").await.iter().filter(|it| it.ends_with("statement")) {
+            story.store.delete(&key.as_str().into()).await.unwrap();
+        }
+        trust_the_copy(cluster).await;
+        let vehicle = super::vehicle_of_shard_0(&others);
+        order(cluster, Order::Erase { vehicle }).await.unwrap();
+        upload_more(cluster).await;
+        let left = story.keys_of(&cluster.charter().cluster).await;
+        assert!(new.iter().all(|key| left.contains(key)), "{new:?} {left:?}");
+    });
 }
 
 #[test]
