@@ -217,10 +217,7 @@ impl State {
                 }
                 Broken(fix, words) => {
                     guard.limited.extend(is_wait.then_some(rule));
-                    if !round.patrol.is_told(vehicle, rule) && (!is_wait || round.patrol.has_room())
-                    {
-                        super::raise(round, (vehicle.clone(), rule, fix, words));
-                    }
+                    round.raise_once((vehicle.clone(), rule, fix, words));
                 }
                 Kept => {}
             }

@@ -5,10 +5,11 @@ use std::cmp::Reverse;
 use convoy_core::evidence::{Ask, Evidence};
 use convoy_core::{Fix, Millis, Point, Vehicle};
 
+use super::LOOK_BACK_MS;
 use super::alarm_place::Telling;
+use super::lonely::Doubt;
 use super::rule::Finding::Broken;
 use super::rule::Rule;
-use super::{Breach, LOOK_BACK_MS};
 use crate::last_leg;
 use crate::machine::Round;
 use crate::state::State;
@@ -27,8 +28,8 @@ pub enum Inquiry {
     Departure { vehicle: Vehicle, place: Point, departure: Fix, follower: Vehicle },
     /// The ways of some vehicles and of those that may follow them.
     Ways(Vec<Vehicle>),
-    /// What is raised unless those around it were there first.
-    Company(Breach),
+    /// Doubts of vehicles that came to their places at about one time.
+    Company(Vec<Doubt>),
     /// How some trackers came to repeat a position.
     Repeats,
     /// Where some vehicles were last, hours ago.
@@ -75,7 +76,9 @@ impl State {
             Inquiry::Ways(vehicles) => {
                 vehicles.into_iter().for_each(|it| self.take_ways(round, it, tracks))
             }
-            Inquiry::Company(breach) => self.take_company(round, breach, tracks),
+            Inquiry::Company(doubts) => {
+                doubts.into_iter().for_each(|it| self.take_company(round, it, tracks))
+            }
             Inquiry::Places(all) => round.take_places(all, evidence),
             Inquiry::Sleepers => self.take_sleepers(round, ask, evidence),
             Inquiry::Repeats => {

@@ -5,6 +5,7 @@
 //! But some truck is the first at every customer, so a place that turns out busy allows twice the stop.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use convoy_core::evidence::{AROUND_M, Ask, CRAWLING_KMH_MAX, Course, Tracks, place_at, stands_at};
 use convoy_core::{Fix, Millis, Point, Vehicle};
@@ -25,6 +26,65 @@ const FOUND_MS: Millis = CALL_MS - 60_000;
 const BEFORE_MS: Millis = 70_000;
 /// More vehicles than this that crawl along together are a jam.
 const GANG_MAX: usize = 15;
+/// The most doubts whose places are looked at in a slice.
+const DOUBTS_MAX: usize = 1_000;
+/// An inquiry takes further doubts while it stays within so many vehicles and so long a time.
+const ASKED_MAX: usize = 128;
+const ASKED_MS_MAX: Millis = 2 * BEFORE_MS;
+
+/// What is raised unless those around it were there first.
+pub struct Doubt {
+    breach: Breach,
+    /// The vehicle and those around it.
+    vehicles: BTreeSet<Vehicle>,
+    /// Just before it came.
+    times_ms: Range<Millis>,
+}
+
+impl Doubt {
+    /// Its part of an inquiry's answer.
+    fn tracks(&self, all: &Tracks) -> Tracks {
+        let part = |vehicle: &Vehicle| {
+            let fixes = all.get(vehicle)?.iter().filter(|it| self.times_ms.contains(&it.time_ms));
+            Some((vehicle.clone(), fixes.copied().collect()))
+        };
+        self.vehicles.iter().filter_map(part).collect()
+    }
+}
+
+impl Round {
+    /// If there are too many, they take turns, so that those which last cannot shut out the rest.
+    pub(super) fn choose_doubts(&mut self) {
+        let doubts = &mut self.patrol.doubts;
+        if doubts.len() > DOUBTS_MAX {
+            let first = (self.slice * DOUBTS_MAX as i64).rem_euclid(doubts.len() as i64);
+            doubts.rotate_left(first as usize);
+            doubts.truncate(DOUBTS_MAX);
+        }
+    }
+
+    /// A doubt for which this slice has no room comes up again in the next.
+    fn inquire_into_company(&mut self, doubt: Doubt) {
+        let Range { start, end } = doubt.times_ms;
+        for (inquiry, ask) in &mut self.patrol.inquiries {
+            let times_ms = start.min(ask.times_ms.start)..end.max(ask.times_ms.end);
+            if let Inquiry::Company(doubts) = inquiry
+                && times_ms.end - times_ms.start <= ASKED_MS_MAX
+                && ask.vehicles.len() + doubt.vehicles.difference(&ask.vehicles).count()
+                    <= ASKED_MAX
+            {
+                ask.times_ms = times_ms;
+                ask.vehicles.extend(doubt.vehicles.iter().cloned());
+                return doubts.push(doubt);
+            }
+        }
+        if self.patrol.inquiries.len() < INQUIRIES_MAX {
+            let (times_ms, vehicles) = (start..end, doubt.vehicles.clone());
+            let ask = Ask { slice: self.slice, times_ms, vehicles, ..Ask::default() };
+            self.patrol.inquiries.push((Inquiry::Company(vec![doubt]), ask));
+        }
+    }
+}
 
 /// Where a vehicle has stood or been dark for some minutes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -121,7 +181,6 @@ impl State {
             self.clear(round, vehicle, *rule, Some(fix));
         } else if !site.defers(&breach, round.end_ms())
             && (guard.limited.contains(rule) || !round.patrol.is_told(vehicle, *rule))
-            && round.patrol.has_room()
         {
             round.patrol.doubts.push(breach);
         }
@@ -143,13 +202,12 @@ impl State {
                 self.settle(round, breach, false);
             } else if let Some(had_company) = site.had_company {
                 self.settle(round, breach, had_company);
-            } else if round.patrol.inquiries.len() < INQUIRIES_MAX {
+            } else {
                 let until_ms = site.arrival.time_ms.max(round.end_ms() - LOOK_BACK_MS + BEFORE_MS);
                 others.push(breach.0.clone());
                 let (times_ms, vehicles) =
                     (until_ms - BEFORE_MS..until_ms, BTreeSet::from_iter(others));
-                let ask = Ask { slice: round.slice, times_ms, vehicles, ..Ask::default() };
-                round.patrol.inquiries.push((Inquiry::Company(breach), ask));
+                round.inquire_into_company(Doubt { breach, vehicles, times_ms });
             }
         }
     }
@@ -157,7 +215,8 @@ impl State {
     /// Takes the fixes of those around a doubt's place, and the vehicle's own, from before it came.
     ///
     /// One that crawled there counts only if it was far slower than the vehicle, and so did not come with it.
-    pub(super) fn take_company(&mut self, round: &mut Round, breach: Breach, tracks: &Tracks) {
+    pub(super) fn take_company(&mut self, round: &mut Round, doubt: Doubt, all: &Tracks) {
+        let (tracks, breach) = (doubt.tracks(all), doubt.breach);
         let own = tracks.get(&breach.0).map_or(&[][..], |it| it);
         let kept_pace = |track: &[Fix]| {
             let (from, to) = (own.first()?, own.last()?);

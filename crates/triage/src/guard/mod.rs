@@ -44,8 +44,6 @@ use crate::{IncidentId, Rules, SilenceEnd, Subject};
 
 /// How far back the guard asks for fixes, such as the last of a vehicle that is dark when its guard begins.
 pub const LOOK_BACK_MS: Millis = 3_600_000;
-/// The most stops and dark trackers that are raised or looked at in a slice. The rest wait.
-const WAITS_MAX: usize = 1_000;
 
 /// What is known of one guarded vehicle.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -89,7 +87,6 @@ pub struct Patrol {
     open: BTreeMap<Vehicle, Vec<IncidentId>>,
     /// What is raised unless the vehicle has company.
     pub doubts: Vec<Breach>,
-    waits: usize,
     pub glances: Vec<(Vehicle, tail::Glance)>,
     /// Those whose ways are to be compared with their suspects', each with the turns at stake.
     suspicious: Vec<(usize, Vehicle)>,
@@ -145,12 +142,6 @@ impl Patrol {
     fn is_told(&self, vehicle: &Vehicle, rule: Rule) -> bool {
         !matches!(rule, Rule::Corridor | Rule::Entry | Rule::Leap)
             && self.broken(vehicle).contains(&rule)
-    }
-
-    /// Counts a stop or a dark tracker.
-    fn has_room(&mut self) -> bool {
-        self.waits += 1;
-        self.waits <= WAITS_MAX
     }
 }
 
@@ -228,6 +219,7 @@ impl State {
             }
         }
         drop((known, watches));
+        round.choose_doubts();
         round.inquire_into_repeats();
         round.inquire_into_sleepers();
         changed.into_iter().for_each(|(vehicle, guard)| self.guards.put(vehicle, guard));

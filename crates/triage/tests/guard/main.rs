@@ -2,6 +2,7 @@
 //!
 //! `GUARD_SEEDS` is how many trackers each story gets.
 
+mod crowds;
 mod edits;
 mod erased;
 mod rough_tracks;

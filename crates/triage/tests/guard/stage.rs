@@ -40,6 +40,8 @@ pub struct Orders {
     /// Other vehicles that are watched.
     pub colleagues: Vec<Vehicle>,
     pub plan: Option<Plan>,
+    /// Other vehicles that have its plans.
+    pub sharers: Vec<Vehicle>,
     pub tenants_plan: Option<Plan>,
     /// The service's plan for a tag that its tenant has set.
     pub declared_plan: Option<Plan>,
@@ -66,7 +68,8 @@ impl Rules for Orders {
         let declared = self.declared_plan.clone().map(|it| Plan { is_declared: true, ..it });
         let all = [self.plan.clone(), of_tenant, declared];
         let all = Vec::from_iter(all.into_iter().flatten().map(Arc::new));
-        Arc::new(Plans::from_iter((!all.is_empty()).then(|| ("v0".into(), all))))
+        let vehicles = self.sharers.iter().cloned().chain(["v0".into()]);
+        Arc::new(vehicles.filter(|_| !all.is_empty()).map(|it| (it, all.clone())).collect())
     }
 
     fn words(&self, _: &str) -> [&str; 2] {
