@@ -27,5 +27,8 @@ Asking the fixes for half of the run's gain, as for a short run, left 12 false a
 
 **Cost.** The speeders in the table. Chicago's shuttles lose one fast trip of 150. The generated trucks' figures do not change.
 
+An independent tester (a model) found it worse with a fix a minute, in other towns. Of 600 honest trips that were 0, 10, 20, 30 and 40 s late, 0, 25, 70, 69 and 45 were `fast`. Release 0.6.0 gave 10, 36, 37, 27 and 0.
+The cause of that was not traced. With a fix every 40 or 50 s, the most was 16, against 216.
+
 **What remains.** The model's usual speed is too low on some stretches, so that honest fixes pass the check there. The expected failure is `open_n402_*`.
 Left to try: time a reckoned move by its fixes, for `slow` as well.

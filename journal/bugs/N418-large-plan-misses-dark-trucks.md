@@ -17,3 +17,5 @@ State: partly fixed
 **What stays.** 96 are looked for in a minute, each in the hour before its turn. So one is missed if its last fix is an hour old by then, as all beyond 5,760 are: `open_n418_*`.
 The tester also saw `exit` lost once, for parked trucks that were heard outside before their turn: 140 of 700. That is unchanged, and has an `open_n418_*` too.
 Asking for more at once would mend both, but holds up every slice's alerts by a read whose cost has not been measured.
+
+**A further case,** found by an independent tester (a model). `dark` is also missed if the truck reports twice before its turn, since `check.rs` then clears `unheard_since`. `tests/known-bugs/open/N418-*.py` shows it.

@@ -145,17 +145,19 @@ async fn read(
         }
         late_until_ms = TIME_END_MS;
     }
-    let mut batches = match vehicle.clone() {
+    // Opened first, so that it strikes the repeats of every timely fix, should retention move on.
+    let late = match (with_late, with_repeats) {
+        (false, _) => stream::empty().boxed(),
+        (true, false) => service.export_late(vehicle.clone(), from_ms, late_until_ms).await?,
+        (true, true) => {
+            service.export_late_with_repeats(vehicle.clone(), from_ms, late_until_ms).await?
+        }
+    };
+    let timely = match vehicle {
         Some(id) => service.export_vehicle(id, from_ms, until_ms).await?,
         None => service.export(from_ms, until_ms).await?,
     };
-    if with_late {
-        let late = match with_repeats {
-            true => service.export_late_with_repeats(vehicle, from_ms, late_until_ms),
-            false => service.export_late(vehicle, from_ms, late_until_ms),
-        };
-        batches = batches.chain(late.await?).boxed();
-    }
+    let batches = timely.chain(late).boxed();
     let trim = move |batch: ReceivedBatch| {
         let mut inside = ReceivedBatch::default();
         for (id, fix, received_ms) in batch.iter().filter(|row| window.contains(&row.1.time_ms)) {

@@ -33,6 +33,9 @@ pub struct Script {
     pub measured_ms: Option<Millis>,
     /// How far stamps are ahead of its time.
     pub stamp_lead_ms: Millis,
+    /// Every saved fix has a late repeat, and expires once an export has been opened.
+    pub is_repeated_and_expiring: bool,
+    pub expired: ReceivedBatch,
     pub export_breaks: bool,
     pub export_hangs: bool,
     pub feed_hangs: bool,
@@ -71,6 +74,14 @@ pub struct Script {
     pub tracks: BTreeMap<Vehicle, Vec<Fix>>,
     pub elapsed_ms: Millis,
     pub versions: Vec<VersionChange>,
+}
+
+impl Script {
+    fn move_retention_on(&mut self) {
+        if std::mem::take(&mut self.is_repeated_and_expiring) {
+            self.expired = std::mem::take(&mut self.saved);
+        }
+    }
 }
 
 pub struct Fake {
@@ -322,13 +333,26 @@ impl Service for Fake {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
-        let script = self.script.lock();
+        let mut script = self.script.lock();
         if script.export_hangs {
             return Ok(futures::stream::pending().boxed());
         }
         let saved = (from_ms..until_ms).contains(&NOW_MS).then(|| Ok(script.saved.clone()));
         let lost = script.export_breaks.then(|| Err(ServiceError::Unavailable("lost".into())));
+        script.move_retention_on();
         Ok(futures::stream::iter(saved.into_iter().chain(lost)).boxed())
+    }
+
+    async fn export_late(
+        &self,
+        _: Option<Vehicle>,
+        _: Millis,
+        _: Millis,
+    ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
+        let mut script = self.script.lock();
+        let repeats = Some(script.expired.clone()).filter(|it| !it.fixes.is_empty());
+        script.move_retention_on();
+        Ok(futures::stream::iter(repeats.map(Ok)).boxed())
     }
 
     async fn export_vehicle(

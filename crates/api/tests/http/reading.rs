@@ -84,6 +84,19 @@ async fn an_export_is_whole_or_fails() {
     );
 }
 
+/// N462.
+#[tokio::test]
+async fn a_fix_that_expires_while_an_export_opens_is_not_there_twice() {
+    let node = Node::open().await;
+    let fix = Fix::new(NOW_MS, Point { lat_e7: 1, lon_e7: 1 });
+    node.fake.script.lock().saved.push(b"truck", &fix, NOW_MS).unwrap();
+    node.fake.script.lock().is_repeated_and_expiring = true;
+    for rows in [0, 1] {
+        let text = node.get("/v1/export?late=true").send().await.unwrap().text().await.unwrap();
+        assert_eq!(text.matches("truck").count(), rows, "{text}");
+    }
+}
+
 #[tokio::test]
 async fn a_fifth_export_is_refused_until_one_ends() {
     let node = Node::open().await;
