@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `tests/known-bugs/bridge/fixed/N381-*.py`, seen to fail without the fix.
 
-**Cost.** A partition that is stuck though its leader answers is named only once the backlog has been read.
+**Cost.** A partition that is stuck though its leader answers is named later: see [N459](N459-stuck-partition-is-not-told-in-a-backlog.md).

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use convoy_client::{AlertQuery, Client, Start};
+use convoy_client::{AlertPage, AlertQuery, Client, ClientError, Start};
 use convoy_service::wire::Cursor;
 use krafka::Record;
 use krafka::consumer::{OffsetAndMetadata, TopicPartition};
@@ -81,20 +81,39 @@ async fn copy(
     let (mut query, mut patience) =
         (AlertQuery { start, triage: true, ..AlertQuery::default() }, Patience::default());
     loop {
-        let page = match cluster.alerts(&mut query, FEED_WAIT).await {
-            Err(error) if error.is_retryable() => {
-                eprintln!("waiting for the cluster's alerts: {error}");
-                sleep(RECONNECT_PAUSE).await;
-                continue;
-            }
-            page => page.context("cannot read the alerts")?,
-        };
+        let page = next_page(cluster, &mut query).await?;
         let records = page.events().map(|event| record(topic, event));
         publish(producer, &records.collect::<Result<Vec<_>>>()?).await?;
         let place = OffsetAndMetadata::new(page.next.through());
         // If this fails, the next page's commit covers it.
         patience.bear(member.consumer().commit_offsets([(&partition, place)]).await).await?;
     }
+}
+
+/// Waits out a fault that may pass, and goes on past a file that the cluster has lost.
+async fn next_page(cluster: &Client, query: &mut AlertQuery) -> Result<AlertPage> {
+    loop {
+        let error = match cluster.alerts(query, FEED_WAIT).await {
+            Ok(page) => return Ok(page),
+            Err(error) => error,
+        };
+        if error.is_retryable() {
+            eprintln!("waiting for the cluster's alerts: {error}");
+            sleep(RECONNECT_PAUSE).await;
+        } else if let Some(start) = way_on(&error).filter(|it| *it != query.start) {
+            eprintln!("passing over alerts that are lost: {error}");
+            query.start = start;
+        } else {
+            return Err(error).context("cannot read the alerts");
+        }
+    }
+}
+
+/// Where a refusal says that the feed goes on.
+fn way_on(error: &ClientError) -> Option<Start> {
+    let ClientError::Refused { message, .. } = error else { return None };
+    let slice = message.rsplit_once("; read on after slice ")?.1.parse().ok()?;
+    Some(Start::After(Cursor::after_slice(slice)))
 }
 
 /// The key is the incident's ID, so its events stay in one partition, in order.
@@ -115,11 +134,51 @@ fn record(topic: &str, event: &str) -> Result<Record> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader, Write};
+
+    use convoy_client::ConnectArgs;
+    use serde_json::json;
+
     use super::*;
+
+    /// A node that serves the feed after slice 9, and refuses all other cursors for this cause.
+    fn node(cause: &'static str) -> Client {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let wanted = format!("after={}&", Cursor::after_slice(9));
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let head = String::from_iter(lines.take_while(|it| !it.is_empty()));
+                let next = json!(Cursor::after_slice(12));
+                let (status, body) = match head.contains(&wanted) {
+                    true => (
+                        200,
+                        format!(
+                            r#"{{"events":[],"next":{next},"published":12,"published_slice_end":""}}"#
+                        ),
+                    ),
+                    false => (409, json!({"error": cause}).to_string()),
+                };
+                let head = format!("connection: close\r\ncontent-length: {}", body.len());
+                write!(stream, "HTTP/1.1 {status} \r\n{head}\r\n\r\n{body}").ok();
+            }
+        });
+        ConnectArgs::of_urls([url]).connect().unwrap()
+    }
+
+    #[tokio::test]
+    async fn only_a_refusal_that_names_a_way_on_is_passed() {
+        let read = async |cause| next_page(&node(cause), &mut AlertQuery::after_slice(3)).await;
+        let page = read("a file is lost; read on after slice 9").await.unwrap();
+        assert_eq!(page.next, Cursor::after_slice(12));
+        assert!(read("a file is lost; read on after slice 5").await.is_err());
+        assert!(read("slice 4 has expired").await.is_err());
+    }
 
     #[test]
     fn an_event_that_no_broker_would_take_is_abridged() {
-        let event = serde_json::json!({"id": "1-a", "size": 99_000, "vehicles": vec!["truck-12345"; 99_000]});
+        let event = json!({"id": "1-a", "size": 99_000, "vehicles": vec!["truck-12345"; 99_000]});
         let record = record("t", &event.to_string()).unwrap();
         let sent: Value = serde_json::from_str(record.value_str().unwrap()).unwrap();
         assert_eq!((record.key_str(), &sent["size"]), (Some("1-a"), &event["size"]));

@@ -16,6 +16,8 @@ use super::{Patience, REQUEST_TIME_MAX};
 const LOOK_GAP: Duration = Duration::from_secs(1);
 /// In place of a time, this asks for a partition's end.
 const LATEST: i64 = -1;
+/// So many rounds of all the partitions may pass before one has its turn, since the order is not strict.
+const ROUNDS_MAX: usize = 2;
 
 type Places = BTreeMap<(String, i32), Option<i64>>;
 
@@ -29,6 +31,21 @@ struct Stall {
     has_leader: bool,
     /// Its leader has answered twice in a row, so the consumer has had its chance.
     is_overdue: bool,
+    /// At how many looks it was taken to be waiting for its turn.
+    turns_waited: usize,
+}
+
+impl Stall {
+    fn new(place: Option<i64>, since: Instant) -> Self {
+        Self { place, since, has_leader: false, is_overdue: false, turns_waited: 0 }
+    }
+
+    /// Another partition has had a turn. That explains the wait only until all should have had theirs.
+    fn yield_turn(&mut self, partitions: usize, now: Instant) {
+        if self.turns_waited < ROUNDS_MAX * partitions {
+            (self.since, self.turns_waited) = (now, self.turns_waited + 1);
+        }
+    }
 }
 
 impl Stalls {
@@ -53,16 +70,18 @@ impl Stalls {
             behind(consumer).await.iter().any(|(it, place)| fetched.get(it) != Some(place));
         let asked = Vec::from_iter(still.keys().map(|(topic, number)| (&**topic, *number)));
         let ends = consumer.offsets_for_times(&asked, LATEST).await;
-        let (after, earlier) = (hungry(consumer).await, self.0.take());
+        let partitions = consumer.assignment().await.values().map(Vec::len).sum();
+        let (after, mut earlier) = (hungry(consumer).await, self.0.take());
         for (partition, place) in still {
             let end = ends.get(&partition).and_then(|it| it.as_ref().ok().copied());
             let has_leader = end.is_some();
             if after.get(&partition) == Some(&place) && (!has_leader || end > place) {
-                let earlier = earlier.get(&partition).filter(|it| it.place == place);
-                let since =
-                    earlier.filter(|_| !(has_leader && is_busy)).map_or(asked_at, |it| it.since);
-                let is_overdue = has_leader && earlier.is_some_and(|it| it.has_leader);
-                let stall = Stall { place, since, has_leader, is_overdue };
+                let earlier = earlier.remove(&partition).filter(|it| it.place == place);
+                let mut stall = earlier.unwrap_or_else(|| Stall::new(place, asked_at));
+                (stall.is_overdue, stall.has_leader) = (has_leader && stall.has_leader, has_leader);
+                if has_leader && is_busy {
+                    stall.yield_turn(partitions, asked_at);
+                }
                 self.0.borrow_mut().insert(partition, stall);
             }
         }
@@ -112,4 +131,26 @@ async fn hungry(consumer: &Consumer) -> Places {
         }
     }
     places
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a partition is named once it has stood for so many looks, beside another's backlog.
+    async fn is_named(partitions: usize, looks: usize) -> bool {
+        let mut stall = Stall::new(Some(0), Instant::now());
+        for _ in 0..looks {
+            sleep(LOOK_GAP).await;
+            stall.yield_turn(partitions, Instant::now());
+        }
+        !Stalls(BTreeMap::from([(("t".into(), 0), stall)]).into()).long_ones().is_empty()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_explains_a_wait_only_until_every_partition_has_had_its_turn() {
+        assert!(is_named(2, 15).await);
+        assert!(!is_named(48, 60).await);
+        assert!(is_named(48, 120).await);
+    }
 }

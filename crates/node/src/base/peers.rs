@@ -47,6 +47,11 @@ impl BaseNode {
         self.state_of(peer) == PeerState::Down
     }
 
+    /// What a node's wall clock shows at some instant during this call.
+    pub(crate) async fn read_clock_ms(&self, peer: &str) -> Option<Millis> {
+        Some(self.call(peer, &Pulse, Bytes::new()).await.ok()?.wall_ms)
+    }
+
     pub(crate) fn has_backlog(&self) -> bool {
         self.replicas().iter().any(|(_, replica)| replica.backlog() > BACKLOG_MAX)
     }

@@ -9,13 +9,16 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use convoy_core::{FixBatch, Millis, Verdict};
+use convoy_replica::Members;
 use convoy_service::Charter;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::IngestNode;
 use crate::clock::{Bounds, TOLERANCE_MS, real_span};
-use crate::rpc::{Call, Fault, Result};
+use crate::rpc::{Call, Fault, PATIENCE, Result};
 use crate::topology::CONTROL;
 
 /// The verdict of each row that was held back. It is empty if none was.
@@ -63,12 +66,38 @@ impl Call for AskBounds {
     type Reply = Bounds;
 
     async fn serve(self, node: &Arc<IngestNode>, _: Bytes) -> Result<Bounds> {
-        own_bounds_ms(node).ok_or(Fault::Elsewhere(None))
+        own_bounds_ms(node).map(|(_, wall_ms)| wall_ms).ok_or(Fault::Elsewhere(None))
     }
 }
 
-fn own_bounds_ms(node: &IngestNode) -> Option<Bounds> {
-    node.replicas().iter().find_map(|(_, replica)| node.wall_bounds_ms(&replica.state().voters))
+/// The real time, and the voters whose clocks give it.
+fn own_bounds_ms(node: &IngestNode) -> Option<(Arc<Members>, Bounds)> {
+    node.replicas().iter().find_map(|(_, replica)| {
+        let voters = replica.state().voters;
+        node.wall_bounds_ms(&voters).map(|wall_ms| (voters, wall_ms))
+    })
+}
+
+/// Reads the voters' clocks anew, and returns the latest of a majority that bear out `latest_ms`.
+///
+/// A machine that has slept takes its old readings for fresh, and may have no clock that shows the sleep.
+async fn confirm_ms(node: &IngestNode, voters: &Members, latest_ms: Millis) -> Option<Millis> {
+    let (began, majority) = (Instant::now(), voters.len() / 2 + 1);
+    let read = async |id, address: &String| {
+        let clock_ms =
+            if id == node.id { node.wall_ms() } else { node.read_clock_ms(address).await? };
+        let expected_ms = latest_ms + began.elapsed().as_millis() as Millis;
+        (clock_ms <= expected_ms + TOLERANCE_MS).then_some(clock_ms)
+    };
+    let (mut readings, mut clocks_ms) = (FuturesUnordered::new(), Vec::new());
+    for (id, address) in voters {
+        readings.push(read(*id, address));
+    }
+    while clocks_ms.len() < majority {
+        let left = PATIENCE.saturating_sub(began.elapsed());
+        clocks_ms.extend(timeout(left, readings.next()).await.ok()??);
+    }
+    clocks_ms.into_iter().max()
 }
 
 fn limit_ms(charter: &Charter, wall_ms: Millis) -> Millis {
@@ -84,9 +113,12 @@ pub async fn screen(node: &IngestNode, fixes: &FixBatch) -> Result<Withheld> {
     if fixes.span_ms().is_none_or(|(_, last_ms)| last_ms <= clear_ms) {
         return Ok(Withheld::default());
     }
-    let wall_ms = match own_bounds_ms(node) {
-        Some(wall_ms) => Some(wall_ms),
-        None => node.ask(CONTROL, &AskBounds).await.ok(),
+    let (voters, wall_ms) = match own_bounds_ms(node) {
+        Some((voters, wall_ms)) => (voters, Some(wall_ms)),
+        None => {
+            let voters = Members::from_iter(node.view()?.topology.holders(CONTROL));
+            (voters.into(), node.ask(CONTROL, &AskBounds).await.ok())
+        }
     };
     let (mut passed_ms, mut refused_ms) = (clear_ms, Millis::MAX);
     if let Some((earliest_ms, latest_ms)) = wall_ms.map(Bounds::into_inner) {
@@ -95,6 +127,11 @@ pub async fn screen(node: &IngestNode, fixes: &FixBatch) -> Result<Withheld> {
         let published = node.meters.published.load(Relaxed);
         if charter.clock_ms(latest_ms + TOLERANCE_MS) < charter.settings.close_of(published) {
             refused_ms = Millis::MAX;
+        }
+        if times_ms().any(|time_ms| time_ms > refused_ms) {
+            let confirmed_ms = confirm_ms(node, &voters, latest_ms).await;
+            refused_ms =
+                confirmed_ms.map_or(Millis::MAX, |it| limit_ms(&charter, it.max(latest_ms)));
         }
         // A short doubt is waited out.
         let waitable_ms =

@@ -102,3 +102,62 @@ fn a_gateway_with_a_wrong_clock_judges_by_the_clusters() {
         assert_eq!(verdicts, [[Verdict::Ahead; 32], [Verdict::Saved; 32]].concat());
     });
 }
+
+const ASLEEP_MS: Millis = 35_000;
+
+/// Lets time pass on these machines' wall and boot clocks, but not on the clock that carries readings.
+/// Returns how much that is on the cluster's clock.
+fn pass_unnoticed(cluster: &Cluster, servers: impl Iterator<Item = usize>) -> Millis {
+    for server in servers.map(|at| &cluster.servers[at]) {
+        server.kernel.suspended_ms.store(ASLEEP_MS, Relaxed);
+        server.clock_error_ms.store(ASLEEP_MS, Relaxed);
+    }
+    ASLEEP_MS * Millis::from(cluster.charter().clock_speed)
+}
+
+/// A suspended machine's own clocks show the sleep, and those of a paused VM do not. A fourth node is
+/// drained, and is told the time by a node that has slept.
+#[test]
+fn a_node_that_has_slept_refuses_no_good_fix() {
+    run_all(0..8, async |seed| {
+        let (cluster, woken) = (Cluster::found(seed, 4).await, seed as usize % 4);
+        let spare = cluster.servers[3].address.clone();
+        cluster.node(0).unwrap().order(Order::Drain { node: spare }).await.unwrap();
+        sleep(seconds(40.0)).await;
+        let is_paused = seed >= 4;
+        let passed_ms = pass_unnoticed(&cluster, (0..4).filter(|at| !is_paused || *at != woken));
+        let node = cluster.node(woken).unwrap();
+        let by_ms = passed_ms - cluster.charter().settings.ahead_ms_max;
+        let verdicts = node.ingest("", beyond_limit(&cluster, by_ms)).await.verdicts;
+        assert!(!verdicts.contains(&Verdict::Ahead), "{verdicts:?}");
+
+        sleep(seconds(5.0)).await;
+        let refused = node.ingest("", beyond_limit(&cluster, passed_ms + 5_000)).await;
+        assert_eq!(refused.verdicts, [Verdict::Ahead; 32]);
+    });
+}
+
+#[test]
+fn a_silent_peer_does_not_delay_a_refusal() {
+    run_all(0..4, async |seed| {
+        let (cluster, silent) = (settled(seed).await, 1 + seed as usize % 2);
+        cluster.net.cut(&cluster.servers[0].address, &cluster.servers[silent].address);
+        let (node, began_ms) = (cluster.node(0).unwrap(), cluster.now_ms());
+        let refused = node.ingest("", beyond_limit(&cluster, 500)).await;
+        assert_eq!(refused.verdicts, [Verdict::Ahead; 32]);
+        assert!(cluster.now_ms() - began_ms < 100);
+    });
+}
+
+/// Rows without a time are dated by this clock.
+#[test]
+#[should_panic(expected = "N457")]
+fn open_n457_a_node_that_has_slept_knows_the_time() {
+    let behind_ms = run_all(0..1, async |seed| {
+        let cluster = settled(seed).await;
+        let (passed_ms, node) = (pass_unnoticed(&cluster, 0..3), cluster.node(0).unwrap());
+        node.learn_time().await.unwrap();
+        cluster.now_ms() + passed_ms - node.now_ms()
+    });
+    assert!(behind_ms[0] < 10_000, "N457: it is {behind_ms:?} ms behind");
+}
