@@ -1,6 +1,6 @@
 # N446: after `trust-disk`, a copy that missed an erasure loses the shard's history in the store, and deletes it
 
-State: fixed
+State: fixed, but for a brief false report of a loss
 
 **Found by** an independent tester (a model). 0.6.0 has it too.
 
@@ -19,3 +19,4 @@ Such a log lists objects from beyond its catalog's version, which no sweep takes
 The first erasure after `trust-disk` takes one entry of the log for each edit that the copy had missed.
 
 **Limits.** Objects with history that the copy never received are still deleted as strays. That is the loss which `--accept-loss` accepts.
+For about a second after the order, while the leader lists the new forms, an export can still get 409, and status can show a file as lost. The tester's script exports at once, and sees that.
