@@ -58,5 +58,5 @@ The trackers' row is where the charge of 32 KiB for a connection was checked. We
   the handler's own limits.
 - Eviction knows connections, not tokens. A client that does read, on very many connections, competes on equal terms
   with other readers.
-- What the kernel keeps for a closed connection is not charged. Only its time is bounded, and the kernel's own limits apply.
+- What the kernel keeps for a closed connection is not charged. Its time is bounded, and so is the sum of answers of over 1 MiB ([N471](bugs/N471-unread-answers-pile-up-in-the-kernel.md)).
 - Up to 64 KiB that TLS has encrypted for a stuck reader is not charged. That reader is charged at least as much again.

@@ -18,6 +18,8 @@ An upload that had stalled was closed without a word. And a connection whose fir
 - A stalled upload gets a 429.
 - A new connection has 10 s for its first request, unless such late ones hold over half of what readers leave.
 
+The fix caused [N470](N470-silent-connections-evict-streams.md) and [N471](N471-unread-answers-pile-up-in-the-kernel.md), whose fixes narrow it.
+
 **Tests.** In `api/tests/http/budget.rs`: `a_sender_that_reads_late_gives_way_and_still_gets_its_whole_answer` and `an_upload_that_gives_way_is_told_to_retry`.
 In `api/src/budget/places.rs`: `a_new_connection_has_longer_for_its_request_while_senders_hold_as_much`. All three were seen to fail without the fix.
 
@@ -30,7 +32,10 @@ One of those runs failed all the same: the runner, stopped for 78% of the time, 
 **What is left.** These still end without a whole answer, and the sender must send again.
 
 - An answer that is larger than the kernel takes, whose sender stalls while room is short. On loopback that is megabytes. Over a network it may be as little as twice `net.core.wmem_max`.
-- A stalled uploader that writes on without reading may meet a reset before it reads its 429.
+  The expected failure is `open_n441_a_sender_that_gives_way_gets_an_answer_larger_than_the_kernel_takes`, in `api/tests/http/budget.rs`.
+- An answer of over 1 MiB, once the node has left too many such to the kernel (N471).
+- A stalled uploader that writes on without reading may meet a reset before it reads its 429. An independent tester (a model) showed this with Python's `http.client`.
+- A sender that writes another request after the close gets a reset, which discards the answer in the kernel. That is from reading the code.
 - A new connection while silent ones hold over half of the room. With nodes held to 1,200 open files, a quarter of their usual connections, `burst` met this in 1 of 3 runs (80,033 rows; 1,144,165 in a run before the fix).
 
 **What was ruled out.** More patience for senders: those who never read would keep others out for as long, and a slower runner would still be cut.

@@ -7,6 +7,7 @@ use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -34,7 +35,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::bare_refusals::Explained;
-use crate::budget::{CONNECTION_BYTES, Client, Crowd, Member, MeteredSocket, Places};
+use crate::budget::{CONNECTION_BYTES, Client, Crowd, Leftovers, Member, MeteredSocket, Places};
 use crate::half_close::HalfClose;
 use crate::limits::BODY_TIME_MAX;
 use crate::short_reads::ShortReads;
@@ -110,7 +111,7 @@ pub async fn serve(
     let mut shutdown = pin!(shutdown);
     let bytes = connections_max * CONNECTION_BYTES;
     let places = Places::with_patience(bytes, "bytes of connections", IDLE_PATIENCE);
-    let crowd = Crowd::default();
+    let (crowd, leftovers) = (Crowd::default(), Leftovers::new(bytes));
     loop {
         let accepted = tokio::select! {
             () = &mut shutdown => break,
@@ -139,6 +140,8 @@ pub async fn serve(
                     router: router.clone(),
                     peer,
                     member,
+                    places: places.clone(),
+                    leftovers: leftovers.clone(),
                     client: client.clone(),
                     stopping,
                 };
@@ -163,6 +166,8 @@ struct Connection {
     router: Router,
     peer: SocketAddr,
     member: Member,
+    places: Places,
+    leftovers: Leftovers,
     client: Arc<Client>,
     stopping: Stopping,
 }
@@ -181,24 +186,28 @@ impl Connection {
     }
 
     async fn answer(self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
-        let Self { router, peer, member, client, stopping } = self;
+        let Self { router, peer, member, places, leftovers, client, stopping } = self;
         let (member, client, takeover) = (&member, &client, &Takeover::default());
+        let answer_bytes = &AtomicU64::new(0);
         let router = TowerToHyperService::new(router);
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(ConnectInfo(peer));
             request.extensions_mut().insert(stopping.clone());
             let on_its_way = !request.headers().contains_key(header::EXPECT);
             client.note_request(crate::ingest::is_upload(request.uri().path()));
+            answer_bytes.store(0, Ordering::Relaxed);
             let linger =
                 |body| LingeringBody { unread: Some(body), on_its_way, client: client.clone() };
             let (answer, turn) = (router.call(request.map(linger)), NodesTurn(client.clone()));
             answer.map_ok(move |mut response| {
                 if let Some(asked) = response.extensions().get::<Takeover>() {
                     *takeover.0.lock() = asked.take();
+                    client.note_stream();
                 } else if member.must_give_way() || client.is_dropped() {
                     let close = HeaderValue::from_static("close");
                     response.headers_mut().insert(header::CONNECTION, close);
                 }
+                answer_bytes.store(response.body().size_hint().lower(), Ordering::Relaxed);
                 // Unlike `map_frame`, this keeps the body's length known.
                 response.map(|body| {
                     body.map_err(move |error| {
@@ -220,6 +229,9 @@ impl Connection {
         let ended = tokio::select! {
             biased;
             () = client.dropped() => {
+                if client.is_owed_statuses() && !leftovers.admit(answer_bytes.load(Ordering::Relaxed)) {
+                    return;
+                }
                 if give_statuses(client, &mut connection).await && client.is_idle() {
                     let stream = connection.into_parts().io.into_inner();
                     client.clone().discarding(turn_away(stream)).await;
@@ -240,7 +252,7 @@ impl Connection {
         let (inlet, outlet) = tokio::io::split(parts.io.into_inner());
         let socket = tokio::io::join(std::io::Cursor::new(parts.read_buf).chain(inlet), outlet);
         let gives_way = async {
-            while !member.must_give_way() {
+            while !member.must_give_way() || places.spares_streams() {
                 tokio::time::sleep(IDLE_PATIENCE).await;
             }
         };

@@ -37,6 +37,8 @@ struct State {
     has_request: bool,
     /// The latest request brings positions.
     is_upload: bool,
+    /// A stream of positions has taken the connection over.
+    is_stream: bool,
     /// The node is working on a request, and needs nothing more from the client.
     is_served: bool,
     /// The socket takes no more of an answer.
@@ -141,6 +143,10 @@ impl Client {
         });
     }
 
+    pub fn note_stream(&self) {
+        self.state.lock().is_stream = true;
+    }
+
     /// The node has got a piece of the request's body, or must wait for one.
     pub fn note_body(&self, has_come: bool) {
         self.change(|state| (state.is_served, state.buffered_bytes) = (has_come, 0));
@@ -235,8 +241,14 @@ impl Client {
         !self.state.lock().is_used
     }
 
+    /// Whether it sends positions by requests, so that it loses nothing by giving way between two.
     pub(super) fn is_sender(&self) -> bool {
-        self.state.lock().is_upload
+        let state = self.state.lock();
+        state.is_upload && !state.is_stream
+    }
+
+    pub(super) fn is_stream(&self) -> bool {
+        self.state.lock().is_stream
     }
 
     pub(super) fn note_connected(&self, wire: Weak<Mutex<Wire>>) {

@@ -11,6 +11,7 @@
 mod client;
 mod crowd;
 mod fragments;
+mod leftovers;
 mod places;
 mod requests;
 mod socket;
@@ -18,6 +19,7 @@ mod socket;
 pub(crate) use client::Client;
 pub(crate) use crowd::{Crowd, Member};
 pub(crate) use fragments::{FRAGMENT_BYTES, Fragments};
+pub(crate) use leftovers::Leftovers;
 pub use places::{Places, Share};
 pub(crate) use requests::Requests;
 pub(crate) use socket::{CONNECTION_BYTES, MeteredSocket};

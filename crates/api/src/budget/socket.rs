@@ -5,7 +5,6 @@ use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-#[cfg(target_os = "linux")]
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -26,10 +25,9 @@ const BUFFER_BYTES_USUAL: usize = 24 << 10;
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
 /// What the kernel is asked to keep of a dropped sender's answer. It is Linux's usual most.
-const LAST_BYTES_MAX: u32 = 4 << 20;
+pub(super) const LAST_BYTES_MAX: u32 = 4 << 20;
 /// How long it keeps that for a sender who takes none of it. Left alone, it would for minutes.
-#[cfg(target_os = "linux")]
-const LAST_BYTES_TIME: Duration = Duration::from_secs(60);
+pub(super) const LAST_BYTES_TIME: Duration = Duration::from_secs(60);
 
 /// The socket itself, which a search for stuck clients looks at too.
 pub(super) struct Wire {

@@ -95,30 +95,69 @@ async fn an_unfinished_upload_gives_way_to_a_sender() {
     closed(unfinished).await;
 }
 
+fn content_length(head: &str) -> usize {
+    head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap().parse().unwrap()
+}
+
 /// The status and the body of the next answer.
 async fn whole_answer(socket: &mut BufReader<TcpStream>) -> (u16, serde_json::Value) {
     let mut head = String::new();
     while !head.ends_with("\r\n\r\n") {
         assert!(socket.read_line(&mut head).await.unwrap() > 0, "there is no answer");
     }
-    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
-    let mut body = vec![0; length.parse().unwrap()];
+    let mut body = vec![0; content_length(&head)];
     socket.read_exact(&mut body).await.expect("the answer was cut short");
     (head["HTTP/1.1 ".len()..][..3].parse().unwrap(), serde_json::from_slice(&body).unwrap())
 }
 
-#[tokio::test]
-async fn a_sender_that_reads_late_gives_way_and_still_gets_its_whole_answer() {
-    const ROWS: usize = 3_000;
-    let rows = format!("busy,{NOW_MS},52.5,13.4\n").repeat(ROWS);
+/// A request whose rows are all refused, each with about 100 bytes of the answer, and its body's length.
+fn refused_rows(count: usize) -> (String, usize) {
+    let rows = format!("busy,{NOW_MS},52.5,13.4\n").repeat(count);
     let body = format!("vehicle,time,lat,lon\n{rows}");
     let request = format!(
         "POST /v1/positions?per_row=true HTTP/1.1\r\nhost: localhost\r\n\
          content-type: text/csv\r\ncontent-length: {}\r\n\r\n{body}",
         body.len()
     );
+    (request, body.len())
+}
+
+/// Senders of so many rows take a node's only place in turn. Says whether the last, which reads once
+/// it has given way too, gets its whole answer.
+async fn is_last_answer_whole(counts: &[usize]) -> bool {
+    let node = limited(Limits { connections_max: 1, ..Limits::default() }).await;
+    let mut senders = Vec::new();
+    for &count in counts {
+        let sender = node.send(&refused_rows(count).0).await;
+        sender.peek(&mut [0]).await.unwrap();
+        senders.push(sender);
+    }
+    assert_eq!(node.send_fix().await, 200);
+    let mut received = Vec::new();
+    senders.pop().unwrap().read_to_end(&mut received).await.ok();
+    let received = String::from_utf8(received).unwrap();
+    let (head, rest) = received.split_once("\r\n\r\n").unwrap();
+    assert!(head.starts_with("HTTP/1.1 200"), "{head}");
+    rest.len() >= content_length(head)
+}
+
+#[tokio::test]
+#[should_panic(expected = "N441")]
+async fn open_n441_a_sender_that_gives_way_gets_an_answer_larger_than_the_kernel_takes() {
+    assert!(is_last_answer_whole(&[120_000]).await, "N441: the answer was cut short");
+}
+
+#[tokio::test]
+async fn unread_large_answers_do_not_pile_up_in_the_kernel() {
+    assert!(!is_last_answer_whole(&[36_000, 20_000]).await);
+}
+
+#[tokio::test]
+async fn a_sender_that_reads_late_gives_way_and_still_gets_its_whole_answer() {
+    const ROWS: usize = 3_000;
+    let (request, body_bytes) = refused_rows(ROWS);
     // Each has room for this request alone.
-    let bytes_in_flight_max = body.len() + 128 * ROWS;
+    let bytes_in_flight_max = body_bytes + 128 * ROWS;
     for limits in [
         Limits { bytes_in_flight_max, patience: PATIENCE, ..Limits::default() },
         Limits { connections_max: 1, ..Limits::default() },

@@ -157,3 +157,15 @@ async fn a_ping_is_answered_and_is_no_frame_of_positions() {
     stream.send(&["a"]).await;
     assert_eq!(stream.next("answer").await.unwrap()["frame"], 0);
 }
+
+#[tokio::test]
+async fn a_silent_connection_gives_way_before_a_stream() {
+    let node = limited(Limits { connections_max: 2, ..Limits::default() }).await;
+    let _silent = node.send("").await;
+    let mut stream = Stream::open(&node, "").await;
+    stream.next("state").await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert_eq!(node.send_fix().await, 200);
+    stream.send(&["a"]).await;
+    assert_eq!(stream.next("answer").await.expect("the stream was cut")["saved"], 1);
+}
