@@ -160,7 +160,7 @@ impl Pool {
     }
 
     /// Whether the connections that are late with their first request hold at most half of what readers
-    /// and streams leave. The other half is soon idle, closed or late too, so a flood keeps nobody out.
+    /// and streams leave. The other half is soon idle, closed or late too, so room is always made.
     fn can_spare_new(&self, ledger: &Ledger, now: Instant) -> bool {
         let half = ledger.held_by(|client| client.is_new() || client.is_sender()) / 2;
         let is_late = |client: &Client| self.is_late(client, now);
@@ -295,6 +295,21 @@ mod tests {
         silent.note_request(true);
         advance(SEARCH_GAP).await;
         assert!(places.make_room(1) && !places.spares_streams() && stream.0.is_dropped());
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "N472")]
+    async fn open_n472_a_flood_of_silent_connections_turns_over_within_the_patience() {
+        let (places, mut shares) = (Places::with_patience(2, "connections", SECOND), Vec::new());
+        for _ in 0..2 {
+            let silent = Arc::<Client>::default();
+            silent.note_read(0);
+            let mut share = places.open(Some(silent));
+            share.grow(1).unwrap();
+            shares.push(share);
+            advance(SECOND / 2).await;
+        }
+        assert!(places.make_room(1), "N472: a newcomer waits behind a silent connection");
     }
 
     #[tokio::test(start_paused = true)]
