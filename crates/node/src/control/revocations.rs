@@ -95,6 +95,7 @@ impl Call for RevokeAgain {
         tracing::warn!(tokens = changes.len(), "revoking again what the journals have");
         let (key, value) = (Record::TOKENS_HEAD.into(), Some("1".into()));
         changes.push(RecordChange { key, if_version: None, value });
+        write_down(node, &control, &changes).await;
         control.propose(&Command::Change(ChangeRecords::new(node, changes)?, None), &[]).await
     }
 }

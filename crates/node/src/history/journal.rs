@@ -149,10 +149,12 @@ async fn mirror_on_disk(node: &HistoryNode, history: &History) {
 }
 
 /// A node that is leaving will hear of no later erasure, so its journal must not vouch for a log that it
-/// gives up. Only holding that log again makes it do so.
+/// gives up, in any timeline: an owner's erasures bind the restores of its ancestors too. Only holding that
+/// log again makes it vouch for its own.
 pub async fn stop_vouching(node: &HistoryNode, group: GroupId) -> io::Result<()> {
-    let (Ok(folder), Some(own)) = (folder(node, group), node.cluster_id()) else { return Ok(()) };
-    let vouches = move |name: &String| matches!(JournalEntry::parse(name), Some((it, JournalEntry::Since(_))) if it == own);
+    let Ok(folder) = folder(node, group) else { return Ok(()) };
+    let vouches =
+        |name: &String| matches!(JournalEntry::parse(name), Some((_, JournalEntry::Since(_))));
     let remove = node.env.disk.run(move |disk| {
         disk.list(&folder)?.into_iter().filter(vouches).try_for_each(|name| {
             disk.remove(&format!("{folder}/{name}"))?;

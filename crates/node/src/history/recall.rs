@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use convoy_core::Millis;
 use convoy_history::{Edit, Journal, JournalEntry, Lineage, Timeline};
 use convoy_net::Address;
 use convoy_replica::{GroupId, Replica};
@@ -19,12 +18,12 @@ use tokio::time::timeout;
 
 use super::journal::{ReadJournal, Stored, spread_revocations};
 use super::lineage::{Heir, authors, awaits_store};
-use super::read::HEAD_START;
+use super::read::{HEAD_START, holders};
 use super::remote::INTERVAL;
 use super::resume::{ASKED_AT_ONCE, AWAITS_STORE, ask_each};
 use super::{History, HistoryNode};
 use crate::rpc::{Call, Fault, Result};
-use crate::topology::Role;
+use crate::topology::{CONTROL, Role};
 
 impl History {
     /// Whether this copy has outlived its majority, and has not asked for the journals since.
@@ -51,6 +50,33 @@ impl History {
 }
 
 pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica) {
+    tokio::join!(recall_for_log(node, history, replica), recall_for_store(node, history, replica));
+}
+
+/// A store that was silent at an order gets it from the leader's catalog or disk. But a new leader of the
+/// control log may have missed it, and a restored catalog does not tell whose erasure it has repeated.
+async fn recall_for_store(node: &HistoryNode, history: &History, replica: &Replica) {
+    let (heir, mut done_in_term) = (Heir { node, history, replica }, None);
+    while node.env.remote.is_some() {
+        let state = replica.state();
+        let is_heir = || {
+            history.is_shard(node).is_ok_and(|it| it)
+                && !history.catalog().lineage.ancestors.is_empty()
+        };
+        if state.leading
+            && done_in_term != Some(state.term)
+            && history.is_resumed(node)
+            && (history.group == CONTROL || is_heir())
+            // Other jobs tell of a store that does not answer.
+            && let Ok(true) = heir.store_holders_orders().await
+        {
+            done_in_term = Some(state.term);
+        }
+        node.next_tick(INTERVAL).await;
+    }
+}
+
+async fn recall_for_log(node: &HistoryNode, history: &History, replica: &Replica) {
     let (heir, mut unheard) = (Heir { node, history, replica }, BTreeSet::new());
     let mut resumed_in_term = None;
     loop {
@@ -120,30 +146,47 @@ impl Heir<'_> {
         self.replay(&binding, |_| true).await?;
         let heard = Heard { disks, has_store: in_store.is_some(), binding };
         if lineage.is_drill() {
-            self.keep_drills_revocations(&heard, |it| *it != own && !authors.contains(it)).await?;
+            // Unlike an erasure, a revocation that an earlier drill on these machines only tried out
+            // destroys nothing, since a new token can be issued.
+            let mut all = heard.with_drills();
+            all.retain(|(_, entry)| matches!(entry, JournalEntry::Revoked(_)));
+            self.replay(&all.difference(&heard.binding).copied().collect(), |_| true).await?;
+            self.adopt_revocations(&all, own).await;
         }
         Ok(heard)
     }
 
-    /// Makes the revocations of earlier drills on these machines its own. Unlike an erasure, one that
-    /// was only tried out destroys nothing, since a new token can be issued.
-    async fn keep_drills_revocations(
-        &self,
-        heard: &Heard,
-        is_drill: impl Fn(&Timeline) -> bool,
-    ) -> Result<()> {
-        let on_disks = heard.disks.values().flatten().filter(|it| is_drill(&it.0));
-        let journal = Journal::from_iter(on_disks.copied());
-        let revoked = Vec::from_iter(journal.iter().filter_map(|(_, entry)| match entry {
-            JournalEntry::Revoked(token) => Some(*token),
+    /// Writes other timelines' revocations down as its `own`. A later restore that goes by this timeline
+    /// may not go by those, or may not reach the place where they were found.
+    async fn adopt_revocations(&self, journal: &Journal, own: Timeline) {
+        let (_, passed_ms) = self.history.state.lock().revocations;
+        let is_due = |it: JournalEntry| !it.is_spent_at(passed_ms) && !journal.contains(&(own, it));
+        let revoked = BTreeSet::from_iter(journal.iter().filter_map(|&(_, entry)| match entry {
+            JournalEntry::Revoked(token) if is_due(entry) => Some(token),
             _ => None,
         }));
         if !revoked.is_empty() {
-            self.replay(&journal, |_| true).await?;
-            // Only a later restore on other machines needs this.
-            spread_revocations(self.node, revoked, Millis::MIN).await.ok();
+            // Only a later restore needs this, so it stops no other.
+            spread_revocations(self.node, Vec::from_iter(revoked), passed_ms).await.ok();
         }
-        Ok(())
+    }
+
+    /// Copies the orders on the holders' disks to the store, each under its author's name, so that they
+    /// bind no more than before. Says if most holders have answered.
+    async fn store_holders_orders(&self) -> Result<bool> {
+        use JournalEntry::{Fenced, Owner, Since, Statement};
+        let (node, group) = (self.node, self.history.group);
+        let Some(stored) = Stored::of(node, group)? else { return Ok(true) };
+        let (in_store, holders) = (stored.list().await?, holders(node, group)?);
+        let answers = ask_each(node, &holders, &ReadJournal(group)).await;
+        let has_most = 2 * answers.len() > holders.len();
+        let on_disks = Journal::from_iter(answers.into_iter().flat_map(|(_, it)| it));
+        for &(timeline, entry) in on_disks.difference(&in_store) {
+            if !matches!(entry, Since(_) | Owner | Fenced | Statement) {
+                stored.add(timeline, entry).await?;
+            }
+        }
+        Ok(has_most)
     }
 
     /// [`Self::learn`] ends the wait.

@@ -196,13 +196,15 @@ impl Call for FindLastCopies {
         let replica = &*node.replica(group).ok_or(Fault::Elsewhere(None))?;
         let history = &*node.of(group)?;
         replica.read_barrier().await?;
+        let heir = Heir { node, history, replica };
+        hear_all_disks(&heir).await?;
         if rivals.is_empty() {
             return Ok(Vec::new());
         }
         let store = store(node)?;
         let stored = Stored::of(node, group)?.expect("the node has a store");
         // What it does not list by the takeover is deleted, rewritten objects too.
-        if !(Heir { node, history, replica }).learn(&stored, &stored.list().await?).await? {
+        if !heir.learn(&stored, &stored.list().await?).await? {
             rejected(
                 "retention is still catching up with the original's; try again shortly".into(),
             )?;
@@ -225,6 +227,20 @@ impl Call for FindLastCopies {
         });
         Ok(strays.into_iter().map(|(_, it)| (it.location.to_string(), it.size)).collect())
     }
+}
+
+/// An owner asks for no more journals, and a drill may not have come to a node that has just joined.
+async fn hear_all_disks(heir: &Heir<'_>) -> Result<()> {
+    let (mut asked, deadline) = (BTreeSet::new(), Instant::now() + PATIENCE / 2);
+    while !heir.hear_other_disks(&mut asked).await? {
+        if Instant::now() > deadline {
+            return rejected(
+                "a node does not read its journal/ folder; mend or stop it, and try again".into(),
+            );
+        }
+        sleep(INTERVAL / 20).await;
+    }
+    Ok(())
 }
 
 /// Tells a log's leader that these leases have stood still.

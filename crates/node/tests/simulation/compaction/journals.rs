@@ -1,0 +1,196 @@
+//! Whether erasures and revocations reach each place where a later restore may look for them.
+
+use std::sync::Arc;
+
+use convoy_core::{Fix, FixBatch, Point};
+use convoy_history::{JournalEntry, Revocation};
+use convoy_replica::sim::DiskImage;
+use convoy_service::{Order, Service};
+use object_store::ObjectStore;
+use tokio::time::sleep;
+
+use super::{Store, export, found};
+use crate::cluster::Cluster;
+use crate::losses::{back_up, back_up_first};
+use crate::recall::{issue, revoke, tokens};
+use crate::runner::run_all;
+use crate::seconds;
+
+const TAKE_OVER: Order = Order::TakeOver { without_lease: false, accept_loss: true };
+
+/// A cluster with a store, what [`fill`] gives it, and its backup.
+async fn backed_up() -> (Arc<Cluster>, Store, Vec<DiskImage>) {
+    let (cluster, clients, store) = found(1, 3).await;
+    clients.stop().await;
+    let images = fill(&cluster).await;
+    (cluster, store, images)
+}
+
+/// Gives a cluster the tokens 1 and 2 and a fix of `private`, and backs up its first three servers.
+async fn fill(cluster: &Cluster) -> Vec<DiskImage> {
+    cluster.heal().await;
+    let (node, mut batch) = (cluster.node(0).unwrap(), FixBatch::default());
+    batch.push(b"private", &Fix::new(cluster.now_ms(), Point::from_degrees(50.0, 8.0))).unwrap();
+    node.ingest("", batch).await;
+    issue(&*node, &[1, 2], None).await;
+    sleep(seconds(10.0)).await;
+    assert!(has_private(cluster).await);
+    back_up_first(cluster, 3, "first").await
+}
+
+async fn order(cluster: &Cluster, order: Order) {
+    cluster.node(0).unwrap().order(order).await.unwrap();
+}
+
+async fn erase(cluster: &Cluster) {
+    order(cluster, Order::Erase { vehicle: "private".into() }).await;
+}
+
+async fn has_private(cluster: &Cluster) -> bool {
+    export(cluster).await.unwrap().iter().any(|row| row.0 == b"private")
+}
+
+async fn tokens_of(cluster: &Cluster) -> Vec<u8> {
+    tokens(&*cluster.node(0).unwrap()).await
+}
+
+fn set_silent(store: &Store, is_silent: bool) {
+    let wait = seconds(if is_silent { 1e6 } else { 0.0 });
+    store.config_mut(|config| (config.wait_list_per_call, config.wait_put_per_call) = (wait, wait));
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Machines {
+    Same,
+    New,
+}
+
+async fn restore(cluster: &Cluster, images: &[DiskImage], machines: Machines) {
+    (0..cluster.servers.len()).for_each(|server| cluster.crash(server));
+    for (server, image) in images.iter().enumerate() {
+        let disk = &cluster.servers[server].disk;
+        let kept = disk.files().into_keys().filter(|it| it.starts_with("journal/"));
+        disk.roll_back(image);
+        let mounted = disk.mount();
+        mounted.remove("journal").unwrap();
+        mounted.create_folder("journal").unwrap();
+        for path in kept.filter(|_| machines == Machines::Same) {
+            mounted.create_folder(path.rsplit_once('/').unwrap().0).unwrap();
+            mounted.create(&path).unwrap();
+        }
+        cluster.start(server).await;
+    }
+    sleep(seconds(20.0)).await;
+}
+
+#[test]
+fn a_revocation_that_an_owner_has_from_its_backup_of_a_drill_binds_later_restores() {
+    run_all(0..1, async |_| {
+        let (cluster, _, first) = backed_up().await;
+        restore(&cluster, &first, Machines::Same).await;
+        revoke(&*cluster.node(0).unwrap(), 1).await;
+        restore(&cluster, &back_up(&cluster, "second").await, Machines::Same).await;
+        order(&cluster, TAKE_OVER).await;
+        restore(&cluster, &first, Machines::New).await;
+        assert_eq!(tokens_of(&cluster).await, [2]);
+    });
+}
+
+#[test]
+fn a_revocation_that_a_drill_has_from_the_store_reaches_its_disks() {
+    run_all(0..1, async |_| {
+        let (cluster, store, first) = backed_up().await;
+        restore(&cluster, &first, Machines::New).await;
+        let second = back_up(&cluster, "second").await;
+        // As its original would, if that ran on.
+        let founder = &cluster.charter().cluster;
+        let token = Revocation { digest: u128::from_be_bytes([1; 16]), expires_ms: i64::MAX };
+        let name =
+            JournalEntry::Revoked(token).file_name(u64::from_str_radix(founder, 16).unwrap());
+        let path = format!("journal/{founder}-control/{name}").into();
+        store.put(&path, Vec::new().into()).await.unwrap();
+        sleep(seconds(40.0)).await;
+        assert_eq!(tokens_of(&cluster).await, [2]);
+        set_silent(&store, true);
+        restore(&cluster, &second, Machines::Same).await;
+        assert_eq!(tokens_of(&cluster).await, [2]);
+    });
+}
+
+/// A drill looks for new nodes every 2 s, so each seed starts the last at another phase.
+#[test]
+fn a_takeover_first_reads_the_journal_of_a_node_that_has_just_joined() {
+    run_all(0..4, async |seed| {
+        let cluster = Cluster::found_without_last(seed, 4).await;
+        let first = fill(&cluster).await;
+        cluster.start(3).await;
+        cluster.until("it has joined", |it| it.nodes.len() == 4).await;
+        cluster.heal().await;
+        erase(&cluster).await;
+        revoke(&*cluster.node(0).unwrap(), 1).await;
+        sleep(seconds(5.0)).await;
+        restore(&cluster, &first, Machines::New).await;
+        sleep(seconds(0.5 * seed as f64)).await;
+        cluster.servers[3].disk.mount().remove("data").unwrap();
+        cluster.start(3).await;
+        cluster.until("it has joined", |it| it.nodes.len() == 4).await;
+        order(&cluster, TAKE_OVER).await;
+        sleep(seconds(20.0)).await;
+        assert_eq!((has_private(&cluster).await, tokens_of(&cluster).await), (false, vec![2]));
+    });
+}
+
+#[test]
+fn a_leader_stores_a_revocation_that_it_has_missed() {
+    run_all(0..1, async |_| {
+        let (cluster, store, first) = backed_up().await;
+        let away = cluster.coordinator().unwrap();
+        set_silent(&store, true);
+        cluster.net.isolate(&cluster.servers[away].address);
+        sleep(seconds(5.0)).await;
+        revoke(&*cluster.node((away + 1) % 3).unwrap(), 1).await;
+        sleep(seconds(5.0)).await;
+        cluster.net.heal();
+        sleep(seconds(60.0)).await;
+        assert_eq!(cluster.coordinator(), Some(away));
+        set_silent(&store, false);
+        sleep(seconds(200.0)).await;
+        restore(&cluster, &first, Machines::New).await;
+        assert_eq!(tokens_of(&cluster).await, [2]);
+    });
+}
+
+#[test]
+fn an_erasure_that_a_restore_has_from_the_disks_reaches_the_store() {
+    run_all(0..1, async |_| {
+        let (cluster, store, first) = backed_up().await;
+        set_silent(&store, true);
+        erase(&cluster).await;
+        (0..3).for_each(|server| cluster.crash(server));
+        set_silent(&store, false);
+        restore(&cluster, &first, Machines::Same).await;
+        restore(&cluster, &first, Machines::New).await;
+        assert!(!has_private(&cluster).await);
+    });
+}
+
+#[test]
+fn machines_that_were_drained_from_a_restore_do_not_vouch_for_its_original() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found_in_zones(seed, 6, 3).await;
+        let first = fill(&cluster).await;
+        restore(&cluster, &first, Machines::Same).await;
+        order(&cluster, TAKE_OVER).await;
+        for server in 3..6 {
+            cluster.start(server).await;
+        }
+        cluster.until("all have joined", |it| it.nodes.len() == 6).await;
+        for server in &cluster.servers[..3] {
+            order(&cluster, Order::Drain { node: server.address.clone() }).await;
+        }
+        sleep(seconds(60.0)).await;
+        restore(&cluster, &first, Machines::Same).await;
+        let warnings = cluster.node(0).unwrap().status().await.unwrap().warnings;
+        assert!(warnings.iter().any(|it| it.contains("found no journal")), "{warnings:?}");
+    });
+}
