@@ -140,26 +140,29 @@ impl Assignments {
         kept.1.clone()
     }
 
-    /// Those that name a zone, or have replaced one that does.
-    fn users_of(&self, zone: &str) -> impl Iterator<Item = (&String, Assignment)> {
-        let names = move |plan| zones_of(plan).any(|it| it == zone);
+    /// Those that name one of some zones, or have replaced one that does.
+    fn users_of(&self, zones: [&str; 2]) -> impl Iterator<Item = (&String, Assignment)> {
+        let names = move |plan| zones_of(plan).any(|it| zones.contains(&it.as_str()));
         let users = self
             .stored()
             .filter(move |(_, it)| names(&it.plan) || it.replaced.iter().any(|it| names(&it.plan)));
         users.map(|(name, it)| (name, it.clone()))
     }
 
-    /// The changes that have the plans follow a zone's new name.
-    pub fn renaming_zone(&self, old: &str, new: &str) -> Vec<RecordChange> {
+    /// The changes that have the plans follow two zones from their old names to their new ones.
+    pub fn renaming_zones(&self, names: [(&str, &str); 2]) -> Vec<RecordChange> {
         let rename = |(name, mut it): (&String, Assignment)| {
             for plan in it.replaced.iter_mut().map(|it| &mut it.plan).chain([&mut it.plan]) {
                 let Plan { stop_zones, secure_zones, forbidden_zones, .. } = plan;
-                let zones = [stop_zones, secure_zones, forbidden_zones].into_iter().flatten();
-                zones.filter(|zone| *zone == old).for_each(|zone| *zone = new.into());
+                for zone in [stop_zones, secure_zones, forbidden_zones].into_iter().flatten() {
+                    if let Some((_, new)) = names.iter().find(|it| it.0 == zone) {
+                        *zone = (*new).into();
+                    }
+                }
             }
             store::put(key(name), &it)
         };
-        self.users_of(old).map(rename).collect()
+        self.users_of(names.map(|it| it.0)).map(rename).collect()
     }
 }
 

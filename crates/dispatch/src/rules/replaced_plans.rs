@@ -206,6 +206,24 @@ mod tests {
     }
 
     #[test]
+    fn a_replaced_plan_does_not_forbid_a_zone_that_takes_the_name_of_its_deleted_one() {
+        let ring = [[5.0, 0.0], [5.1, 0.0], [5.1, 0.1], [5.0, 0.0]];
+        let port = GeoJson::Polygon { coordinates: vec![ring.map(Vec::from).into()] };
+        let port = ("port".to_owned(), Shape::try_from(port).unwrap());
+        let draw = |rules: &Rules, _| zones::save(rules, &[port.clone()].into(), 0).unwrap();
+        let [old, new] = [json!({"forbidden_zones": ["port"]}), json!({})].map(save);
+        let erase = |rules: &Rules, slice| {
+            zones::deleting(rules, &port.0, Settings::default().close_of(slice) - 1).unwrap()
+        };
+        let rename = |rules: &Rules, _| zones::renaming(rules, "yard", &port.0).unwrap();
+        for slice in 1..15 {
+            let edits: [Edit; 5] =
+                [(0, &draw), (0, &old), (slice, &new), (slice, &erase), (slice, &rename)];
+            assert_eq!(breaches(&edits), "", "{slice}");
+        }
+    }
+
+    #[test]
     fn handing_over_to_a_plan_of_another_name_changes_no_alert() {
         let [night, day] =
             ["night", "day"].map(|it| save_as(it, json!({"secure_zones": ["yard"]})));

@@ -160,16 +160,17 @@ pub(super) fn renaming(
         changes.push(store::put(mute.key(), &Mute { zone: Some(new.clone()), ..mute.clone() }));
     }
     // The outlines that are left of a deleted zone give up its name. No zone's name holds a tab.
-    let mut renamed = Vec::new();
-    for (from, to) in [(new.as_str(), format!("\t{new}")), (old, new.clone())] {
+    let (mut renamed, retired) = (Vec::new(), format!("\t{new}"));
+    let names = [(new.as_str(), retired.as_str()), (old, new.as_str())];
+    for (from, to) in names {
         for former in rules.former.iter().filter(|former| former.name == from) {
             changes.push(store::remove(former.key()));
-            renamed.push(Former { name: to.clone(), ..former.clone() });
+            renamed.push(Former { name: to.into(), ..former.clone() });
         }
     }
     changes.extend(renamed.iter().map(|former| store::put(former.key(), former)));
     changes.extend(replace_risk_zone(rules, old, Some(new)));
-    changes.extend(rules.plans.renaming_zone(old, new));
+    changes.extend(rules.plans.renaming_zones(names));
     Ok(changes)
 }
 

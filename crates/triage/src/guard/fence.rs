@@ -51,8 +51,13 @@ impl Secured {
         let Some(Stay { zone, .. }) = &self.0 else { return Some(Kept) };
         let is_out = |fix: &Fix| zones().all(|it| scene.is_clear_of(it, fix.point));
         let few = scene.last_few().filter(|it| it.iter().all(is_out))?;
-        Some(Broken(few[0], format!("it has left {zone}")))
+        Some(Broken(few[0], format!("it has left {}", spoken(zone))))
     }
+}
+
+/// A deleted zone gets a tab before its name when another is renamed to that.
+fn spoken(zone: &str) -> &str {
+    zone.trim_start_matches('\t')
 }
 
 fn is_forbidden(scene: &Scene, zone: &String) -> bool {
@@ -104,8 +109,11 @@ impl Visits {
 
     /// Finds the zones of an alert that release 0.6.0 raised.
     pub fn adopt(&mut self, scene: &Scene, born: Slice, place: Point) {
-        let zones = scene.round.rules.zones_of(place, scene.now_ms);
-        let found = Vec::from_iter(self.others(scene, &zones).map(|it| (it.clone(), place, born)));
+        self.inherit(scene, born, place, &scene.round.rules.zones_of(place, scene.now_ms));
+    }
+
+    fn inherit(&mut self, scene: &Scene, born: Slice, place: Point, zones: &[String]) {
+        let found = Vec::from_iter(self.others(scene, zones).map(|it| (it.clone(), place, born)));
         self.open.extend(found);
     }
 
@@ -124,10 +132,17 @@ impl Visits {
         let Some(few) = scene.last_few() else { return };
         let oldest_ms = scene.track[scene.track.len().saturating_sub(crossing::FIXES)].time_ms;
         self.left.retain(|it| it.2 >= oldest_ms);
-        let left = self.open.extract_if(.., |(zone, _, born)| {
-            *born < scene.round.slice && few.iter().all(|it| scene.is_clear_of(zone, it.point))
-        });
-        for (zone, place, _) in left {
+        let has_left = |zone: &str| few.iter().all(|it| scene.is_clear_of(zone, it.point));
+        let left = Vec::from_iter(
+            self.open.extract_if(.., |(zone, _, born)| *born < scene.round.slice && has_left(zone)),
+        );
+        for (zone, place, born) in left {
+            // Its name may have gone to another forbidden zone.
+            if !scene.holds(&zone, place) {
+                let mut heirs = scene.round.rules.zones_of(place, scene.now_ms);
+                heirs.retain(|it| !has_left(it));
+                self.inherit(scene, born, place, &heirs);
+            }
             // Those fixes may lie in the outline that it had before.
             let left_ms = few[0].time_ms.max(scene.redrawn_ms(&zone).unwrap_or(Millis::MIN));
             self.left.push((zone, place, left_ms));
@@ -159,7 +174,8 @@ impl Visits {
 
     /// What the alert of a slice says.
     pub fn words(&self, slice: Slice) -> Option<String> {
-        let zones = Vec::from_iter(self.open.iter().filter(|it| it.2 == slice).map(|it| &*it.0));
+        let zones =
+            Vec::from_iter(self.open.iter().filter(|it| it.2 == slice).map(|it| spoken(&it.0)));
         (!zones.is_empty()).then(|| format!("it has entered {}", zones.join(" and ")))
     }
 

@@ -143,6 +143,29 @@ fn renaming_a_zone_that_has_just_been_crossed_raises_no_second_entry() {
     }
 }
 
+/// A truck stands in the first of two forbidden zones, which then become these.
+fn renamed_to(zones: [(&'static str, [i32; 4]); 2], forbidden: &[&str]) -> Story {
+    let orders = |zones: &[_], names: &[&str]| {
+        planned(zones, |it| it.forbidden_zones = names.iter().map(|it| it.to_string()).collect())
+    };
+    let before = orders(&[("gate-1", YARD), ("gate-2", PORT)], &["gate-1", "gate-2"]);
+    Story::new(400, way(&[(0, 0, 0)]), before).then(250, orders(&zones, forbidden))
+}
+
+#[test]
+fn giving_a_renamed_zones_name_to_another_changes_no_alert() {
+    renamed_to([("gate-0", YARD), ("gate-1", PORT)], &["gate-0", "gate-1"]).gives("entry");
+    renamed_to([("gate-2", YARD), ("gate-1", PORT)], &["gate-1", "gate-2"]).gives("entry");
+    renamed_to([("gate-0", YARD), ("gate-1", PORT)], &["gate-1"]).gives("entry /entry");
+}
+
+#[test]
+#[should_panic(expected = "N468")]
+fn open_n468_nor_does_giving_it_to_a_new_zone_around_it() {
+    let story = renamed_to([("old", YARD), ("gate-1", [-900, -900, 900, 900])], &["old"]);
+    assert_eq!(in_words(&story.play(0, false)), "entry", "N468");
+}
+
 #[test]
 fn a_gap_between_two_plans_leaves_one_entry_for_one_pass() {
     // It is in the zone from 100 to 190 s.
