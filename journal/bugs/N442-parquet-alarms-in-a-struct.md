@@ -13,3 +13,5 @@ State: fixed
 **Test.** `a_parquet_struct_of_alarms_means_what_a_json_object_does`, seen to fail.
 
 **Cost.** None.
+
+**A failed attempt** took any repeated leaf named `key` for a map's, and so refused a list of structs that had been read before. A second tester found that.

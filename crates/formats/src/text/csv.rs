@@ -394,15 +394,15 @@ impl Layout {
         let mut fields = Fields::pick(&self.mapping, cell);
         fields.set(Field::Alarm, alarm);
         // A list without quotes fills the cells between the two places, but so may free text.
+        // An SOS is too grave to doubt beside a sure alarm.
         let spilled = record.get(at..=places[1]).into_iter().flatten();
         let spilled = spilled.map(|it| Alarms::named_in(it)).fold(Alarms::NONE, Alarms::union);
-        let has_free_text = (0..self.names.len()).any(|it| self.is_free(it));
-        let doubts_sos = spilled.contains(Alarms::SOS) && !fields.alarms().contains(Alarms::SOS);
-        if !has_free_text || doubts_sos {
+        if !(0..self.names.len()).any(|it| self.is_free(it)) {
             fields.add_alarms(spilled);
+        } else if spilled.contains(Alarms::SOS) {
+            fields.add_alarms(Alarms::SOS);
         }
         let is_known = sure.filter(is_named).is_some()
-            && !(has_free_text && doubts_sos)
             && column(Field::Vehicle) < column(Field::Time)
             && !is_nothing(fields.vehicle())
             && !is_rounded_id(fields.vehicle())

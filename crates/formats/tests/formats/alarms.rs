@@ -119,6 +119,7 @@ fn a_parquet_struct_of_alarms_means_what_a_json_object_does() {
     let flags = "{ required binary sos; required binary tow; }";
     let (one, many) =
         (format!("required group alarm {flags}"), format!("repeated group alarms {flags}"));
+    let keyed = "repeated group alarms { required binary key; required binary level; }";
     let both = "required binary alarm; required group alarms { repeated binary element; }";
     let named = ReadOptions { alarm_column: Some("alarm".into()), ..ReadOptions::default() };
     for (fields, leaves, options, expected) in [
@@ -126,6 +127,7 @@ fn a_parquet_struct_of_alarms_means_what_a_json_object_does() {
         (&one, ["0", "0"], &ReadOptions::default(), ""),
         (&one, ["1", "0"], &named, "sos"),
         (&many, ["false", "true"], &ReadOptions::default(), "tow"),
+        (keyed, ["sos", "0"], &ReadOptions::default(), "sos"),
         (both, ["door", "sos"], &ReadOptions::default(), "sos|door"),
     ] {
         let rows = read(nested(fields, &leaves), options).unwrap().0;
@@ -180,8 +182,8 @@ fn a_misshapen_row_takes_no_word_of_another_column_for_its_alarm() {
         ("cargo,alarm,note", "general,sos", kept(b"sos")),
         ("alarm", "door,sos", kept(b"door,sos")),
         ("alarm,speed", "door,tow,sos,12", kept(b"door,tow,sos")),
-        ("alarm,note", "door,sos,hello", lost(b"door,sos")),
-        ("note,alarm", "hello,sos,door", lost(b"door,sos")),
+        ("alarm,note", "door,sos,hello", kept(b"door,sos")),
+        ("note,alarm", "hello,sos,door", kept(b"door,sos")),
     ] {
         let body = format!("vehicle,time,lat,lon,{names}\na,{NOON_MS},51,9.5,{cells}\n");
         let parsed = parse(BodyFormat::Csv, body.as_bytes(), &ReadOptions::default()).unwrap();

@@ -39,10 +39,11 @@ impl Nest {
             if nest_of(leaf, options).is_none_or(|it| it != name) {
                 continue;
             }
-            if leaf.max_rep_level() > 0 && leaf.name() == "key" {
+            let path = leaf.path().string();
+            // The format's name for a map's keys, and that of older writers.
+            if path.ends_with(".key_value.key") || path.ends_with(".map.key") {
                 return Err(ParquetError::General(format!("column {name} holds a map")));
             }
-            let path = leaf.path().string();
             let named = path[name.len()..].split('.').map(|it| Alarms::named_in(it.as_bytes()));
             let named = named.fold(Alarms::NONE, Alarms::union);
             leaves.push((Column::new(group, at, false, true)?, named));
