@@ -86,12 +86,11 @@ impl Guard {
         found.note(scene, Rule::Corridor, detour);
         found.note(scene, Rule::Exit, self.secured.exit(scene));
         let is_first = !self.has_past && earlier.len() < 2;
-        let leap = self.trace.leap(scene, is_first);
-        found.note(
-            scene,
-            Rule::Leap,
-            leap.filter(|it| matches!(it, Kept) || !scene.is_off_watch()),
-        );
+        match self.trace.leap(scene, is_first) {
+            // Nobody is told of it, so the way back is a leap of its own.
+            Some(Broken(..)) if scene.is_off_watch() => _ = self.trace.leaps.pop(),
+            leap => found.note(scene, Rule::Leap, leap),
+        }
         self.has_past |= !earlier.is_empty();
         self.trace.follow_repeats(scene);
         found.note(scene, Rule::Frozen, self.trace.frozen(fix));

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::crossing;
 use super::rule::Finding::{self, Broken, Kept};
+use super::rule::Rule;
 use super::scene::Scene;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,17 +17,27 @@ pub struct Stay {
     pub place: Option<Point>,
 }
 
+impl Stay {
+    fn is_over(&self, scene: &Scene) -> bool {
+        let mut zones = scene.plans().flat_map(|it| &it.secure_zones);
+        let is_elsewhere = |zone| self.place.is_some_and(|it| !scene.holds(zone, it));
+        scene.round.patrol.is_told(scene.vehicle, Rule::Exit)
+            && zones.any(|it| is_elsewhere(it) && scene.within(it).is_some())
+    }
+}
+
 /// The secure zone that a vehicle was last in.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Secured(pub Option<Stay>);
 
 impl Secured {
-    /// Once it is in a zone of the service's other plans, those that its tenant's tags give it do not count.
+    /// Once it is in a zone of the service's other plans, those that its tenant's tags give it do not
+    /// count, until its exit has been raised and it comes to one that lies elsewhere.
     pub fn exit(&mut self, scene: &Scene) -> Option<Finding> {
         if let Some(rest) = scene.undeclared() {
             let mut secured = self.clone();
             let finding = secured.follow(&rest);
-            if secured.0.is_some() {
+            if secured.0.as_ref().is_some_and(|it| !it.is_over(scene)) {
                 *self = secured;
                 return finding;
             }

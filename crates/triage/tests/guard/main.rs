@@ -273,6 +273,16 @@ fn stolen_asleep(from_8_000_s: Orders) -> Story {
     story.then(8_000, from_8_000_s).then(9_000, securing("yard"))
 }
 
+#[test]
+fn the_secure_zone_of_a_tenants_tag_is_guarded_after_the_services_own() {
+    let mill = ("mill", [3_800, -200, 4_200, 200]);
+    let mut orders = securing("yard");
+    orders.declared_plan = planned(&[], |it| it.secure_zones = vec!["mill".into()]).plan;
+    orders.zones.insert(0, mill);
+    let marks = [(100, 0, 0), (300, 4_000, 0), (420, 4_000, 0), (920, 14_000, 0)];
+    Story::new(640, way(&marks), orders).gives("exit /exit exit");
+}
+
 fn securing_another_yard() -> Orders {
     planned(&[("port", [-900, 0, -800, 90])], |it| it.secure_zones = vec!["port".into()])
 }

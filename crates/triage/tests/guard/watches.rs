@@ -54,6 +54,16 @@ fn a_watch_is_judged_from_its_start() {
 }
 
 #[test]
+fn a_leap_before_a_watch_hides_none_within_it() {
+    let there_and_back = || -> Way {
+        Box::new(|s| Some([20.0 * s, if (200.0..330.0).contains(&s) { 30_000.0 } else { 0.0 }]))
+    };
+    for began_s in [265, 280] {
+        Story::new(460, there_and_back(), Orders::default()).then(began_s, watched()).gives("leap");
+    }
+}
+
+#[test]
 fn a_watch_that_is_soon_renewed_keeps_its_alert() {
     let orders = |is_watched| risky(is_watched, [200, 400]);
     crossing(true, 300, [200, 400]).then(320, orders(true)).gives("entry /entry");
