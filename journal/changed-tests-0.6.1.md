@@ -173,3 +173,15 @@ The 11 new simulations of nodes, among them `open_t10_*`, `open_k25_*` and `open
 | H7 | Impossible, not "not a bug": the brief's 10 s are broken, but no timely answer could equal the reference |
 
 The change to N432's script and X5's were then read by a model that wrote neither. N432's verdict is the same, and only a scene that was not set is tried again. X5 calls the operator in fewer cases, so it is stricter.
+
+## After the refusal of `burst`
+
+Testers (models) who had not written these changes reviewed them, and found each as strict as before.
+
+| test | change |
+|---|---|
+| N432's script | It deletes both names of the file, and no longer starts over. |
+| N395's script | It waits longer for its scene. It does not check the date that is stored. |
+| `tests/kafka/check.py` | More convoys form after the kill. It was read, and not run. |
+| `open_n311_*`, `a_narrow_zone_that_is_crossed_at_the_upgrade_is_entered` | They strip one more byte, for the checkpoint's new field. They were read. |
+| the scripts of N371, N403, N404 and N416 | Three run slower, and wait for triage in place of a sleep. They passed 57 of 57 runs. |

@@ -18,3 +18,6 @@ State: open. None has been reproduced, unless it says so.
 - By reading, in the last fixes: a zone that is redrawn in an outage judges every slice that was held up (N404). A Kafka alarm that was dated anew may count twice if it is sent again with its zone.
 - Seen by a tester, without a script: with a store that hangs, `status --wait` succeeds while issued tokens get 503. A lone CSV row can lose its SOS if its commas match the count of `columns` (N393).
 - Seen in the last check of the promises: in a flood of millions of alarms, a watched truck's SOS took up to 9 s, and 17 s on crowded cores. Beside a clock that was an hour ahead, three rows that were sent 8 ms after the close were saved.
+- Seen once each by later testers: a 7.6 s stall of ingest as a cut healed, on crowded cores. Under faults and a fast clock, fixes outlasted their retention by up to 23 minutes. A bridge read nothing from tansu, with compressed batches and null headers. OsmAnd's `extras.alarm` at the root was ignored, and a Traccar alarm event without a position got `invalid`, not `alarm_lost`.
+- Seen around restores: expired files are listed as lost for about 20 s. An original that returns after its heir's erasure lists its history as lost. With a dead store, `take-over --without-lease` and then `trust-clock` deleted history by the backup's period, and neither warned.
+- By reading: `erase` succeeds while the store is down, so losing the site then undoes it. An erasure that only a disk without that shard has does not reach the store. Going back to 0.6.0 revives revoked tokens. `convoy alerts` omits `groups_restarted`.

@@ -1,0 +1,11 @@
+# N483: replacing zones that plans name is refused at half the stated size
+
+State: open. No fix has been built.
+
+**Found by** an independent tester (a model). It is a cost of N404's fix.
+
+**How it shows.** An import that replaced 50 zones with 150,000 positions got 409, and asked to split the file. Nothing is lost.
+
+**Cause.** The former outlines are kept, and `zones::save` counts them against `SAVED_BYTES_MAX`. Muted zones and zones of risk already did that.
+
+**Expected failure.** `tests/known-bugs/open/N483-*.py`.
