@@ -1,6 +1,6 @@
 # N370: a restore deletes history that a later `retain` has said to keep
 
-State: fixed, if the store or a machine of the restore has the order
+State: fixed, if the store or a machine of the restore has the order; two cases are open
 
 **Found by** a developer (a model), by reading, and then shown on the real programs.
 
@@ -25,3 +25,13 @@ History is kept longer by the time that a restore has waited for its store, unle
 
 **Limits.** Without the store or any machine that took the order, the backup's period holds ([N128](N128-restore-on-retired-machines.md)), as it does for an order on 0.6.0.
 It also holds until a late node joins, or until a store is set that the backup does not refer to. A stale control log still loses the orders that it has missed, as the runbook says.
+
+**What is left.** An independent tester (a model) found four gaps. N473 and N474 tell of two. No fix has been tried for the others, which have expected failures in `tests/known-bugs/open/`.
+
+- `N370-period-ordered-before-catching-up-is-forgotten.py`. Monday's backup is restored, and gets `retain forever` before it has caught up. A restore of Tuesday's backup forgets that order, and deletes by the shorter period.
+  The order is dated by Monday's slice, and `Fork::unweighed_periods` drops periods from before the backup. A period of a timeline that is no ancestor of the backup should count whatever its slice.
+- `N370-order-just-after-a-restore-is-overridden.py`. A period that is ordered in a restore's first moment is confirmed, and then replaced by a longer one from the journals (2 of about 300 restores). Nothing is deleted, and status shows the period.
+  `weigh_periods` looks for the restore's own order only in the journal, which gets it after the log. The control log's state should record that it has had an order since the fork.
+
+**A race in the scripts.** Both fixed scripts had a period of 12 s of real time, while their backup may be tried for 20 s. So the fix could expire before the scene was set.
+The period is now 72 s, and they wait as long beyond it as before.

@@ -16,4 +16,6 @@ The wait is right, since the restarted copy may have acknowledged those entries 
 Seed 887 replays exactly with `--cfg tokio_unstable`, as in CI, and then passes. It had failed in 5 of 30 runs, which fits a build without that flag.
 With 20 other seeds for tokio's generator it failed 4 times before the fix, and never after it.
 
-**Cost.** None.
+**Cost.** Status can name `trust-disk --all --accept-loss` when waiting recovers everything, as an independent tester (a model) showed. It does so if a copy's peers are paused while it catches up after a restart.
+It used to say `catching up, or without a leader`. A node cannot tell a peer that is away from one that is lost for good, so the advice is conditional, in the same words as during any recovery.
+Following it lost none of 20,103 confirmed fixes, over 7 orders. It could be left out while fewer than a majority answer, which has not been tried.

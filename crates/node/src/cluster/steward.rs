@@ -224,14 +224,18 @@ impl Call for Command {
         let control = node.control.governing()?;
         // In this order, so that a topology which shows the order's effect comes with its receipt.
         let mut next = node.view()?.topology.clone();
+        let periods = Periods::of(&self.order, self.version)?;
         if control.machine.state.lock().has_obeyed(self.number) {
+            // The coordinator that logged it may have died before it told the journals.
+            if let Some(periods) = periods {
+                periods.in_force(&control).write_down(&node.control, &control).await;
+            }
             return Ok(None);
         }
         if next.version != self.version {
             return Ok(Some(next.version));
         }
         next.version += 1;
-        let periods = Periods::of(&self.order, self.version)?;
         let effect = if let Order::TrustClock = self.order {
             node.trust_clocks(&control.replica.state().voters).await?;
             control.tally(&node.control, Duration::ZERO, true).await?;

@@ -119,6 +119,14 @@ impl Periods {
         Ok(Some(Self { version, fixes_s, alerts_s }))
     }
 
+    /// Without those that a later order has replaced.
+    pub fn in_force(self, control: &ControlCopy) -> Self {
+        let state = control.machine.state.lock();
+        let fixes_s = self.fixes_s.filter(|it| *it == state.period_s(true));
+        let alerts_s = self.alerts_s.filter(|it| *it == state.period_s(false));
+        Self { fixes_s, alerts_s, ..self }
+    }
+
     /// Puts an order that has been carried out in the [journal], for a restore of an earlier backup.
     pub async fn write_down(self, node: &ControlNode, control: &ControlCopy) {
         let (slice, node) = (*control.machine.settled.borrow(), &*node.histories);

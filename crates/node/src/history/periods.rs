@@ -19,12 +19,14 @@ impl History {
     /// Whether this control log is a restore that has yet to hear the journals which have its periods.
     pub fn may_lack_a_period(&self, node: &HistoryNode) -> bool {
         let (is_resumed, own) = (self.is_resumed(node), node.cluster_id());
+        let copies = Vec::from_iter(node.copies.lock().values().cloned());
+        let has_objects = copies.iter().any(|it| it.state.lock().has_objects());
         let state = self.state.lock();
         let lineage = &state.catalog.lineage;
         let mut unheard = lineage.unheard.iter().filter(|(timeline, _)| Some(**timeline) != own);
         let is_store_missed = match node.env.remote {
             Some(_) => unheard.any(|(_, bound_ms)| *bound_ms == AWAITS_STORE),
-            None => state.catalog.is_muted_drill() && state.has_objects(),
+            None => state.catalog.is_muted_drill() && has_objects,
         };
         !is_resumed || is_store_missed
     }

@@ -303,8 +303,11 @@ pub(super) async fn watch_rivals(node: &HistoryNode, history: &History, replica:
         }
         if let Some(leases) = watched.as_ref().filter(|_| due <= Instant::now()) {
             // Other jobs tell of a store that does not answer.
-            if let Ok(Ok(rival)) = timeout(RENEWAL_PAUSE, find_running(node, leases)).await {
-                history.note_trouble(Job::Rivals, rival.map(|it| has_returned(it).to_string()));
+            let read = read_leases(node, leases.clone().into_keys());
+            if let Ok(Ok(now)) = timeout(RENEWAL_PAUSE, read).await {
+                // A lease that is gone stops deletions, but shows no run.
+                let rival = leases.keys().find(|it| now[it].is_some() && now[it] != leases[it]);
+                history.note_trouble(Job::Rivals, rival.map(|it| has_returned(*it).to_string()));
             }
             due = Instant::now() + RENEWAL_PAUSE;
         }

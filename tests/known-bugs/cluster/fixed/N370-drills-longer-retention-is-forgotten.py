@@ -2,7 +2,8 @@
 """A longer retention that is ordered after a restore, before any `take-over`, is forgotten by the next restore on those machines.
 
 Promise (backup.md): "The restore takes the longest period of retention that its backup has or its journals show since".
-Steps: `retain 10min`. Save a fix, and back up. Restore. `retain forever`. Restore again, and wait 25 minutes.
+Steps: `retain 1h`. Save a fix, and back up. Restore. `retain forever`. Restore again, and wait 75 minutes.
+The period is 72 s of real time, so that it outlasts the 20 s for which the backup may be tried.
 
 --control: the first restore takes over.
 """
@@ -18,7 +19,7 @@ def restore():
     cluster.boot(0, 1, 2)
 
 
-admin(cluster, "retain", "10min")
+admin(cluster, "retain", "1h")
 save_one(cluster, "truck")
 back_up(cluster, "nightly")
 restore()
@@ -29,5 +30,5 @@ restore()
 Load(cluster)
 has_it = lambda: any(row.startswith("truck,") for row in export(cluster, "--vehicle", "truck"))
 need(has_it(), "the backup lacks the fix")
-wait_s(cluster, 1500)
+wait_s(cluster, 4500)
 verdict(not has_it(), "the fix is kept: %s; the period is %d s" % (has_it(), cluster.status()["fixes_retention_s"]))

@@ -12,15 +12,17 @@ use convoy_service::{ClusterStatus, Order, Service};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
+use object_store::throttle::ThrottledStore;
 use object_store::{ObjectMeta, ObjectStore};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Row, Store, export, files_with, found, sum};
+use super::{EAGER, Row, Store, export, files_with, found, sum};
 use crate::cluster::{Cluster, SHARDS};
 use crate::losses::{back_up, back_up_first, restart_from};
 use crate::recall::{issue, revoke, tokens};
 use crate::runner::run_all;
 use crate::seconds;
+use crate::traffic::Clients;
 
 const TAKE_OVER: Order = Order::TakeOver { without_lease: false, accept_loss: false };
 const TAKE_OVER_AT_A_LOSS: Order = Order::TakeOver { without_lease: false, accept_loss: true };
@@ -39,7 +41,13 @@ impl Story {
     /// Odd seeds have a store.
     async fn new(seed: u64) -> Self {
         let began = Instant::now();
-        let (original, clients, store) = found(seed, 3).await;
+        Self::of(began, found(seed, 3).await).await
+    }
+
+    async fn of(
+        began: Instant,
+        (original, clients, store): (Arc<Cluster>, Clients, Store),
+    ) -> Self {
         let (mut brief, place) = (FixBatch::default(), Point::from_degrees(50.0, 8.0));
         brief.push(b"brief", &Fix::new(original.now_ms(), place)).unwrap();
         let answer = original.node(0).unwrap().ingest("", brief.clone()).await;
@@ -418,6 +426,22 @@ fn an_owner_with_nothing_to_delete_names_an_original_that_has_run_until_it_takes
 }
 
 #[test]
+fn an_owner_does_not_take_a_missing_lease_for_an_original_that_has_run() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        (0..3).for_each(|server| story.original.crash(server));
+        let heir = story.restore_elsewhere(2, true).await;
+        heir.heal().await;
+        order(&heir, TAKE_OVER).await.unwrap();
+        sleep(seconds(60.0)).await;
+        let lease = format!("journal/leases/{}", story.original.charter().cluster);
+        story.store.delete(&lease.into()).await.unwrap();
+        sleep(seconds(30.0)).await;
+        assert_eq!(heir.node(0).unwrap().status().await.unwrap().problems, [""; 0]);
+    });
+}
+
+#[test]
 fn a_takeover_needs_the_originals_lease_or_the_operators_word() {
     run_all(0..1, async |_| {
         let story = Story::new(1).await;
@@ -651,6 +675,60 @@ fn nothing_expires_before_a_restore_has_heard_its_store_and_its_own_order_then_s
         sleep(seconds(100.0)).await;
         assert_eq!(periods_s(&cluster).await, [600, 90_000]);
         assert_eq!(export(&cluster).await.unwrap(), []);
+    });
+}
+
+/// Alerts expire before they would be uploaded.
+#[test]
+fn nothing_expires_in_a_drill_without_its_store_if_only_shards_have_objects() {
+    run_all(0..1, async |seed| {
+        let (began, store) =
+            (Instant::now(), Store::new(ThrottledStore::new(InMemory::new(), Default::default())));
+        let remote = RemoteStore { objects: store.clone(), after_ms: 1_200_000 };
+        let original = Cluster::found_with_history(seed, 3, EAGER, Some(remote)).await;
+        order(&original, Order::RetainFixes { seconds: 3_600 }).await.unwrap();
+        order(&original, Order::RetainAlerts { seconds: 600 }).await.unwrap();
+        let clients = Clients::start(&original, seed);
+        let mut story = Story::of(began, (original.clone(), clients, store)).await;
+        sleep(seconds(200.0)).await;
+        let status = original.heal().await;
+        assert_eq!(status.replicas[0].history.remote_bytes, 0);
+        assert!(sum(&status, |it| it.remote_bytes) > 0);
+        story.images = back_up(&original, "with-objects").await;
+        order(&original, Order::Retain { seconds: 0 }).await.unwrap();
+        (0..3).for_each(|server| original.crash(server));
+
+        let drill = story.restore_elsewhere(2, false).await;
+        sleep(seconds(450.0)).await;
+        story.set_store(&drill).await;
+        assert_eq!(first_export(&drill).await.len(), story.all.len());
+        assert_eq!(periods_s(&drill).await, [0, 0]);
+    });
+}
+
+/// The journals are as a coordinator leaves them that dies right after logging the order. The second
+/// restore's period for alerts was cut before the repeat.
+#[test]
+fn the_repeat_of_an_order_puts_its_periods_in_the_journals_if_they_still_hold() {
+    run_all(0..2, async |seed| {
+        let story = story_of_a_short_period(0).await;
+        let cluster = &story.original;
+        let retain = async || {
+            cluster.node(0).unwrap().order_once(Order::Retain { seconds: 0 }, b"key").await.unwrap()
+        };
+        retain().await;
+        for server in &cluster.servers {
+            let paths = server.disk.files().into_keys();
+            for path in paths.filter(|it| it.contains(".retained.") && it.ends_with(".0")) {
+                server.disk.mount().remove(&path).unwrap();
+            }
+        }
+        if seed == 1 {
+            order(cluster, Order::RetainAlerts { seconds: 9_000 }).await.unwrap();
+        }
+        retain().await;
+        story.restore_in_place().await;
+        assert_eq!(periods_s(cluster).await, [0, 9_000 * seed]);
     });
 }
 
