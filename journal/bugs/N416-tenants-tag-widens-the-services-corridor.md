@@ -1,6 +1,6 @@
 # N416: a tenant lifts the service's corridor by tagging its truck
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model). Release 0.6.0 has it too.
 
@@ -21,3 +21,6 @@ If the service guards the truck without its declared plans, it is judged with an
 
 **Cost.** A service that watches a truck and lets its haulier declare the cargo now gets the alerts that the cargo's plan used to excuse, such as `entry` into a zone of risk.
 A tag that a tenant set under 0.6.0 keeps its old effect until it is changed. `scan` knows no authors, so it takes all tags for the service's.
+
+**What is left.** A tag's secure zone ends an open `exit` of the service's other plan if the truck stands in it, which [N476](N476-exit-from-a-declared-zone-is-hidden.md)'s fix brought back. If the tag is then changed, the truck drives off unguarded.
+`tests/known-bugs/open/N416-*.py` shows it. Each side needs its own stay and its own alert, which is a new stored format.

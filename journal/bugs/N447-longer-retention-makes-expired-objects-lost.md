@@ -1,18 +1,23 @@
 # N447: a restore that takes a longer retention lists the expired objects as lost
 
-State: fixed
+State: open. A fix was built, and undone.
 
-**Found by** an independent tester (a model). It came with the fix of [N370](N370-restore-forgets-a-longer-retention.md), and was never released.
+**Found by** an independent tester (a model). It came with the fix of [N370](N370-restore-forgets-a-longer-retention.md).
 
 **How it showed.** The original expired some objects after a backup, and then got `retain forever`. The restore listed them as lost, and refused exports for good.
 
 **Cause.** A restore let go of such objects only by counting time towards its period. The longer period never reached them.
 
-**Fix.** A restore notes its backup's period in the journal before it takes a longer one. If the original has deleted what is that old, the control log moves
-the start of the retained fixes or alerts past it (`Command::Expire`). What a shorter period has deleted is still listed as lost, so that the rest of that time stays.
+It is the same if the operator orders the longer period on the restore itself. Nothing is deleted: the objects had expired.
 
-**Test.** `a_restore_with_a_longer_period_lets_go_…` in `simulation/compaction/restored.rs`.
+**The failed attempt** ([patch](../experiments/N447-expire-under-the-backups-period.patch)). A restore noted its backup's period before it took a longer one. If the original had deleted what was that old,
+the control log moved the start of the retained fixes or alerts past it. That passed its test and the first script. A second tester then showed two ways in which it deleted history that had to be kept:
 
-**Cost.** A new name in `journal/`, which 0.6.0 ignores, and a new entry of the control log, from cluster version 4 on. With event partitions, up to one more file of alerts expires than in the original.
+- With event partitions, the restore dropped three minutes of alerts that the original had kept.
+- The original had deleted a busy shard's objects under a period that was shortened by mistake. A restore some hours later took that for the backup's period, and deleted a quiet shard's fixes too.
 
-**Limits.** A longer period that the operator orders on the restore itself leaves no such note. A drill then lists as lost what its running original expires.
+A false report is the lesser harm, so the fix was undone.
+
+**Left to try.** Have each log strike off only its own objects that are gone, without moving the start of what all logs retain.
+
+**Expected failure.** `open_n447_*` in `simulation/compaction/restored.rs`.

@@ -1,6 +1,6 @@
 # N462: one `export --late` has a fix twice if retention moves on while it opens
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model). Its script did not show it on release 0.6.0.
 
@@ -14,4 +14,5 @@ State: fixed
 
 **Cost.** None.
 
-**Limit,** by reading. If only the timely stream's request for the status times out, it also gives files that have expired and are not yet deleted. Their repeats can then be there too.
+**What is left.** If only the timely stream's request for the status times out, it also gives files that have expired and are not yet deleted, and their repeats are there too.
+A second tester showed that by pausing the coordinator: `tests/known-bugs/stress/N462-*.py`, which CI does not run, since it can miss the moment. Both streams need one start, which changes the service's interface.

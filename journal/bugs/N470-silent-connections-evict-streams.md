@@ -9,16 +9,12 @@ State: fixed
 **Cause.** A new connection had 10 s for its first request while senders held as much room, since a sender can give way between two requests.
 Streams counted as senders, but a stream gives way only by being cut. Both the search for stuck clients and the thinning of busy addresses cut them.
 
-**Fix.** Streams no longer count as senders in `can_spare_new`. While any connection is late with its first request, neither the search nor the thinning takes a stream (`spares_streams` in `api/src/budget/places.rs`).
-Nothing changes on a node without streams, such as those of `burst`, `overload` and `swamped`.
+**Fix.** A node that has a stream spares no new connection (`can_spare_new` in `api/src/budget/places.rs`), as before N441's fix.
+Nothing changes on a node without streams, such as those of `burst`, `overload` and `swamped`. A first attempt spared streams instead, and failed: see [N485](N485-idle-streams-keep-senders-out.md).
 
-**Tests.** `a_silent_connection_gives_way_before_a_stream` in `api/tests/http/stream.rs` was seen to fail without the fix.
-`no_stream_gives_way_while_a_connection_is_late_with_its_first_request` in `places.rs` covers a late connection that is spared.
-The tester's script, with 60 silent connections a second, went from 2,793 cuts to none. There were none at 100 a second either, nor at 30 with a fix every 0.7 s.
+**Tests.** `a_silent_connection_gives_way_before_a_stream` in `api/tests/http/stream.rs` was seen to fail without a fix.
 
-**Cost.** Senders that post still give way before a silent connection that is under 10 s old, until silent ones hold half of what readers and streams leave.
+**Cost.** Beside a stream, a starved sender whose first request is 0.5 s late can be left without an answer. Without one, senders that post still give way before a silent connection that is under 10 s old, until silent ones hold half of what readers leave.
 They get `Connection: close`, or a 429 in advance, and must connect again. The node cannot tell a silent connection from that of a starved sender, which would be left without an answer.
 With 140 such senders among 256 places, the tester saw 1,148 of 2,894 requests get a 429 at 100 silent connections a second.
 At 400 a second, answers fell from 5,757 to 1,351, and a newcomer waited 2.6 s instead of 0.5 s. This fix does not change that ([N472](N472-silent-flood-delays-senders.md)).
-
-As before N441, streams are still cut if a connection waits and none is late. A flood that fills all other places within 0.5 s does that: at 400 a second there were 719 cuts, and 614 before N441's fix.

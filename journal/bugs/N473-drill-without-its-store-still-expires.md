@@ -17,3 +17,5 @@ A restore on a new machine got `trust-clock`, and only then its store. It took t
 
 **What is left**, by reading. In a cluster with more nodes than copies, the coordinator may hold no log that has objects. Time then counts as before.
 To close that, the control log would have to record that its cluster has used a store.
+
+A tester has since shown what is left on six nodes: `tests/known-bugs/open/N473-*.py`.

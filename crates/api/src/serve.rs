@@ -140,7 +140,6 @@ pub async fn serve(
                     router: router.clone(),
                     peer,
                     member,
-                    places: places.clone(),
                     leftovers: leftovers.clone(),
                     client: client.clone(),
                     stopping,
@@ -166,7 +165,6 @@ struct Connection {
     router: Router,
     peer: SocketAddr,
     member: Member,
-    places: Places,
     leftovers: Leftovers,
     client: Arc<Client>,
     stopping: Stopping,
@@ -186,7 +184,7 @@ impl Connection {
     }
 
     async fn answer(self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
-        let Self { router, peer, member, places, leftovers, client, stopping } = self;
+        let Self { router, peer, member, leftovers, client, stopping } = self;
         let (member, client, takeover) = (&member, &client, &Takeover::default());
         let answer_bytes = &AtomicU64::new(0);
         let router = TowerToHyperService::new(router);
@@ -252,7 +250,7 @@ impl Connection {
         let (inlet, outlet) = tokio::io::split(parts.io.into_inner());
         let socket = tokio::io::join(std::io::Cursor::new(parts.read_buf).chain(inlet), outlet);
         let gives_way = async {
-            while !member.must_give_way() || places.spares_streams() {
+            while !member.must_give_way() {
                 tokio::time::sleep(IDLE_PATIENCE).await;
             }
         };

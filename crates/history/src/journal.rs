@@ -110,8 +110,6 @@ pub enum JournalEntry {
     Retained(Period),
     /// A restore has held another timeline's period against its own, and kept the longer.
     Weighed(Period),
-    /// A restore had this period until it took a longer one from the journals.
-    Outgrown(Period),
 }
 
 impl JournalEntry {
@@ -125,7 +123,6 @@ impl JournalEntry {
             Self::Revoked(it) => format!("revoked.{}.{:032x}", it.expires_ms, it.digest),
             Self::Retained(it) => format!("retained.{}", it.name()),
             Self::Weighed(it) => format!("weighed.{}", it.name()),
-            Self::Outgrown(it) => format!("outgrown.{}", it.name()),
         };
         format!("{timeline:016x}.{rest}")
     }
@@ -150,7 +147,6 @@ impl JournalEntry {
             }),
             ["retained", ..] => Self::Retained(Period::parse(&parts[2..])?),
             ["weighed", ..] => Self::Weighed(Period::parse(&parts[2..])?),
-            ["outgrown", ..] => Self::Outgrown(Period::parse(&parts[2..])?),
             ["owner"] => Self::Owner,
             ["fenced"] => Self::Fenced,
             ["statement"] => Self::Statement,

@@ -241,10 +241,8 @@ impl Client {
         !self.state.lock().is_used
     }
 
-    /// Whether it sends positions by requests, so that it loses nothing by giving way between two.
     pub(super) fn is_sender(&self) -> bool {
-        let state = self.state.lock();
-        state.is_upload && !state.is_stream
+        self.state.lock().is_upload
     }
 
     pub(super) fn is_stream(&self) -> bool {

@@ -41,8 +41,6 @@ struct Ledger {
     /// The part of `taken` whose clients have been dropped. Their tasks are about to give it back.
     leaving: usize,
     search_from: Option<Instant>,
-    /// The latest search met a connection that is late with its first request. Those go before streams.
-    spares_streams: bool,
 }
 
 struct Holder {
@@ -87,11 +85,6 @@ impl Places {
         self.0.count
     }
 
-    /// While a connection waits for room: whether that must come from others than streams.
-    pub(crate) fn spares_streams(&self) -> bool {
-        self.0.ledger.lock().spares_streams
-    }
-
     /// Whether so many places are free, or will be once the clients that this drops are gone.
     pub(crate) fn make_room(&self, count: usize) -> bool {
         self.0.make_room(&mut self.0.ledger.lock(), count)
@@ -121,7 +114,6 @@ impl Pool {
             return false;
         }
         let spares_new = self.can_spare_new(ledger, now);
-        ledger.spares_streams = ledger.held_by(|client| self.is_late(client, now)) > 0;
         let patience = |client: &Client| match spares_new && client.is_new() {
             true => FIRST_REQUEST_PATIENCE,
             false => self.patience,
@@ -131,7 +123,6 @@ impl Pool {
                 holder.client.as_ref().filter(|_| holder.count > 0 && !holder.is_leaving)?;
             let stall = match client.is_dropped() {
                 true => Duration::MAX,
-                false if ledger.spares_streams && client.is_stream() => return None,
                 false => client.stall(now).filter(|stall| *stall >= patience(client))?,
             };
             Some((Reverse(stall.as_millis() * holder.count as u128), key))
@@ -155,15 +146,15 @@ impl Pool {
         fits(ledger, count)
     }
 
-    fn is_late(&self, client: &Client, now: Instant) -> bool {
-        client.is_new() && client.stall(now) >= Some(self.patience)
-    }
-
-    /// Whether the connections that are late with their first request hold at most half of what readers
-    /// and streams leave. The other half is soon idle, closed or late too, so room is always made.
+    /// Whether the connections that are late with their first request hold at most half of what
+    /// readers leave. The other half is soon idle, closed or late too, so room is always made.
+    /// Beside a stream none is spared, since a stream gives way only by being cut.
     fn can_spare_new(&self, ledger: &Ledger, now: Instant) -> bool {
+        if ledger.held_by(Client::is_stream) > 0 {
+            return false;
+        }
         let half = ledger.held_by(|client| client.is_new() || client.is_sender()) / 2;
-        let is_late = |client: &Client| self.is_late(client, now);
+        let is_late = |client: &Client| client.is_new() && client.stall(now) >= Some(self.patience);
         // The second count asks the kernel about each.
         ledger.held_by(is_late) <= half
             || ledger.held_by(|client| is_late(client) && !client.excuse()) <= half
@@ -280,7 +271,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn no_stream_gives_way_while_a_connection_is_late_with_its_first_request() {
+    async fn beside_a_stream_a_silent_connection_gives_way_as_soon_as_any_other() {
         let places = Places::with_patience(3, "connections", SECOND);
         let [stream, sender] = [1; 2].map(|count| blocked(&places, count));
         let silent = Arc::<Client>::default();
@@ -291,10 +282,11 @@ mod tests {
         sender.0.note_request(true);
         sender.0.note_written(Some(1));
         advance(SECOND).await;
-        assert!(!places.make_room(1) && places.spares_streams());
-        silent.note_request(true);
-        advance(SEARCH_GAP).await;
-        assert!(places.make_room(1) && !places.spares_streams() && stream.0.is_dropped());
+        stream.0.note_keepalive(0);
+        assert!(places.make_room(1) && silent.is_dropped() && !stream.0.is_dropped());
+        let _newcomer = places.take(1).unwrap();
+        advance(SECOND).await;
+        assert!(places.make_room(1) && stream.0.is_dropped(), "an idle stream gives way too");
     }
 
     #[tokio::test(start_paused = true)]

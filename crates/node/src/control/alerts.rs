@@ -181,11 +181,6 @@ impl AlertLog {
         self.filed.front().unwrap_or(&self.open.after) + 1
     }
 
-    /// Forgets the volumes that begin before a slice. History deletes their files.
-    pub fn expire(&mut self, from: Slice) {
-        self.filed.retain(|after| after + 1 >= from);
-    }
-
     /// Finds the volume that holds the slice following `after`, unless it has expired.
     pub fn shelf(&self, after: Slice) -> Result<Shelf> {
         if after >= self.open.after {

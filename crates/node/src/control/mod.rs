@@ -178,11 +178,6 @@ pub enum Command {
         from: Slice,
         to: Slice,
     },
-    /// A restore lets go of the fixes or the alerts of the slices before `from`, whatever its period.
-    Expire {
-        of_fixes: bool,
-        from: Slice,
-    },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -461,7 +456,6 @@ impl Machine for ControlMachine {
                 Command::Records(changes) => reply = state.change_records(changes),
                 Command::Retain(periods) => reply = state.set_periods(periods),
                 Command::Order(number, effect) => reply = state.obey(number, effect),
-                Command::Expire { of_fixes, from } => state.expire(of_fixes, from),
                 Command::Tally(tally) => state.tally(tally),
                 Command::Stamp(time_ms) => state.stamp_ms = state.stamp_ms.max(time_ms),
                 Command::Append(entries) => reply = state.append(entries),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Millis, Slice};
 use convoy_history::{JournalEntry, Period};
-use convoy_service::{FOURTH_VERSION, Order, ServiceError};
+use convoy_service::{Order, ServiceError};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -21,7 +21,6 @@ use super::{Command, ControlCopy, State};
 use crate::clock::real_span;
 use crate::history::journal;
 pub use crate::history::logs::{CountAge, RetainAgain};
-use crate::history::periods::outgrown_s;
 use crate::rpc::{Call, Result, unavailable};
 use crate::topology::CONTROL;
 
@@ -122,8 +121,8 @@ impl Periods {
     /// Without those that a later order has replaced.
     pub fn in_force(self, control: &ControlCopy) -> Self {
         let state = control.machine.state.lock();
-        let fixes_s = self.fixes_s.filter(|it| *it == state.period_s(true));
-        let alerts_s = self.alerts_s.filter(|it| *it == state.period_s(false));
+        let fixes_s = self.fixes_s.filter(|it| *it == state.fixes_retention_s());
+        let alerts_s = self.alerts_s.filter(|it| *it == state.topology.retention_s);
         Self { fixes_s, alerts_s, ..self }
     }
 
@@ -186,10 +185,6 @@ impl State {
         self.fixes.period_s.unwrap_or(self.topology.retention_s)
     }
 
-    fn period_s(&self, of_fixes: bool) -> u64 {
-        if of_fixes { self.fixes_retention_s() } else { self.topology.retention_s }
-    }
-
     pub fn fixes_retained_from(&self) -> Slice {
         self.fixes.from.unwrap_or(self.alerts.retained_from())
     }
@@ -200,16 +195,6 @@ impl State {
         // Under one period, the fixes of every retained alert are kept.
         let with_alerts = self.fixes.period_s.map_or(self.alerts.retained_from(), |_| Slice::MAX);
         self.fixes.from = self.fixes.from.map(|from| from.max(with_alerts.min(horizon + 1)));
-    }
-
-    pub(super) fn expire(&mut self, of_fixes: bool, from: Slice) {
-        let fixes_from = self.fixes_retained_from();
-        if of_fixes {
-            self.fixes.from = Some(fixes_from.max(from.min(self.alerts.settled)));
-        } else {
-            self.fixes.from = Some(fixes_from);
-            self.alerts.expire(from);
-        }
     }
 
     /// The latest slice that need not be retained under a period, if there is one.
@@ -242,29 +227,6 @@ impl ControlCopy {
     }
 }
 
-impl CountAge {
-    /// A period in milliseconds, if what has been deleted is that old.
-    fn if_reached(&self, node: &ControlNode, period_s: u64) -> Option<Millis> {
-        let period_ms = (period_s as Millis).saturating_mul(1000);
-        (period_ms > 0 && node.readers_ms() - self.until_ms >= period_ms).then_some(period_ms)
-    }
-
-    /// Lets go of what has been deleted under the backup's period, if the restore has taken a longer one.
-    async fn expire_as_before(&self, node: &ControlNode, control: &ControlCopy) -> Result<bool> {
-        let (of_fixes, charter) = (self.of_fixes, node.known_charter()?);
-        let period_s = outgrown_s(&node.histories, of_fixes).await?.unwrap_or(0);
-        if self.if_reached(node, period_s).is_none() || charter.version() < FOURTH_VERSION {
-            return Ok(false);
-        }
-        // A log keeps the files of alerts from one slice earlier, and an annex's may end elsewhere.
-        let has_annexes = !node.view()?.topology.partition_logs.is_empty();
-        let margin = if of_fixes { 0 } else { 1 + SLICES_A_FILE * Slice::from(has_annexes) };
-        let from = (self.until_ms - 1).div_euclid(charter.settings.slice_ms) + 1 + margin;
-        control.propose(&Command::Expire { of_fixes, from }, &[]).await?;
-        Ok(true)
-    }
-}
-
 impl Call for CountAge {
     /// Whether retention will get there. It does not if the original's period was cut after the backup.
     type Reply = bool;
@@ -276,13 +238,17 @@ impl Call for CountAge {
         control.propose(&Command::Barrier, &[]).await?;
         // Retention moves by whole files of alerts.
         let until_ms = self.until_ms + (SLICES_A_FILE + 3) * charter.settings.slice_ms;
-        let period_s = control.machine.state.lock().period_s(self.of_fixes);
-        let Some(period_ms) = self.if_reached(node, period_s) else {
-            return self.expire_as_before(node, &control).await;
+        let short_ms = {
+            let state = control.machine.state.lock();
+            let period_s =
+                if self.of_fixes { state.fixes_retention_s() } else { state.topology.retention_s };
+            let period_ms = (period_s as Millis).saturating_mul(1000);
+            if period_ms <= 0 || node.readers_ms() - self.until_ms < period_ms {
+                return Ok(false);
+            }
+            let aged_until_ms = state.uptime.aged_until_ms(period_ms);
+            until_ms - aged_until_ms.ok_or_else(|| unavailable("no time has been counted yet"))?
         };
-        let aged_until_ms = control.machine.state.lock().uptime.aged_until_ms(period_ms);
-        let short_ms =
-            until_ms - aged_until_ms.ok_or_else(|| unavailable("no time has been counted yet"))?;
         if short_ms > charter.settings.slice_ms {
             control.tally(node, real_span(short_ms, charter.clock_speed), false).await?;
         }
@@ -300,23 +266,18 @@ impl Call for RetainAgain {
             let all = self.0.iter().filter(|it| it.of_fixes == of_fixes).map(|it| it.seconds);
             all.max_by_key(length).filter(|it| length(it) > length(&own_s))
         };
-        let (version, slice, own) = {
+        let periods = {
             let control = node.leading()?;
             let state = control.machine.state.lock();
-            let own = [true, false].map(|of_fixes| (of_fixes, state.period_s(of_fixes)));
-            (state.topology.version, state.alerts.settled, own)
+            Periods {
+                version: state.topology.version,
+                fixes_s: longer(true, state.fixes_retention_s()),
+                alerts_s: longer(false, state.topology.retention_s),
+            }
         };
-        let [fixes_s, alerts_s] = own.map(|(of_fixes, own_s)| longer(of_fixes, own_s));
-        let periods = Periods { version, fixes_s, alerts_s };
         if periods.fixes_s.or(periods.alerts_s).is_none() {
             return Ok(());
         }
-        // Without this note, what has expired under the backup's period is listed as lost.
-        let note = |(of_fixes, seconds)| {
-            let entry = JournalEntry::Outgrown(Period { slice, of_fixes, seconds });
-            journal::spread(&node.histories, CONTROL, entry)
-        };
-        join_all(own.into_iter().filter(|it| longer(it.0, it.1).is_some()).map(note)).await;
         tracing::warn!(periods.fixes_s, periods.alerts_s, "retaining longer, as the journals say");
         node.governing()?.propose(&Command::Retain(periods), &[]).await
     }

@@ -93,8 +93,7 @@ pub(super) async fn keep(node: &HistoryNode, history: &History) {
 
 /// Whether it is one of the control log's orders, of which no catalog has a record.
 fn is_order(entry: &JournalEntry) -> bool {
-    use JournalEntry::{Outgrown, Retained, Revoked, Weighed};
-    matches!(entry, Revoked(_) | Retained(_) | Weighed(_) | Outgrown(_))
+    matches!(entry, JournalEntry::Revoked(_) | JournalEntry::Retained(_) | JournalEntry::Weighed(_))
 }
 
 /// No log has the revocations, so a disk that is new or was down takes them from each member's journal.

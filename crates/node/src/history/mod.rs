@@ -18,7 +18,7 @@ pub mod logs;
 mod loss;
 pub mod machine;
 pub mod missed;
-pub mod periods;
+mod periods;
 pub mod read;
 mod recall;
 pub mod remote;

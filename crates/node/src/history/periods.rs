@@ -32,19 +32,6 @@ impl History {
     }
 }
 
-/// The period that a restore had before it took a longer one from the journals, if it has.
-pub async fn outgrown_s(node: &HistoryNode, of_fixes: bool) -> Result<Option<u64>> {
-    let own = node.view()?.cluster;
-    let on_disk = ReadJournal(CONTROL).serve(&node.shared(), Bytes::new()).await?;
-    let periods = on_disk.into_iter().filter_map(|(timeline, entry)| match entry {
-        JournalEntry::Outgrown(it) if timeline == own && it.of_fixes == of_fixes => {
-            Some(it.seconds)
-        }
-        _ => None,
-    });
-    Ok(periods.min())
-}
-
 impl Heir<'_> {
     /// [`Self::weigh_periods`], if this is the control log of a restore.
     pub(super) async fn learn_periods(&self, journal: Journal) -> Result<()> {
