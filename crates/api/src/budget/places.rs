@@ -129,12 +129,19 @@ impl Pool {
         };
         let mut stuck: Vec<_> = ledger.holders.iter().filter_map(weigh).collect();
         stuck.sort_unstable();
+        let mut has_cut_a_stream = false;
         for (_, key) in stuck {
+            // No stream is cut just for the spare part, if others have made the room.
+            let is_stream = ledger.holders[key].client.as_deref().is_some_and(Client::is_stream);
+            if is_stream && !has_cut_a_stream && fits(ledger, count) {
+                return true;
+            }
             let holder = &mut ledger.holders[key];
             if holder.client.as_ref().is_some_and(|client| client.excuse()) {
                 continue;
             }
             holder.client.iter().for_each(|client| client.disconnect());
+            has_cut_a_stream |= is_stream;
             holder.is_leaving = true;
             ledger.leaving += holder.count;
             tracing::debug!(count = holder.count, of = self.what, "dropped a stuck client");
