@@ -20,3 +20,5 @@ The first erasure after `trust-disk` takes one entry of the log for each edit th
 
 **Limits.** Objects with history that the copy never received are still deleted as strays. That is the loss which `--accept-loss` accepts.
 For about a second after the order, while the leader lists the new forms, an export can still get 409, and status can show a file as lost. The tester's script exports at once, and sees that.
+
+A tester (a model) has since seen the final tests fail with this fix switched off.

@@ -14,3 +14,5 @@ A member that is down is not waited for, since a restore may lack a machine for 
 **Test.** `a_takeover_first_reads_the_journal_of_a_node_that_has_just_joined` in `crates/node/tests/simulation/compaction/journals.rs`. It has not been run without the fix. The tester's script showed the bug, and passes now.
 
 **Cost.** A running node that cannot read its `journal/` must be mended or stopped before a takeover.
+
+A tester (a model) has since seen the final tests fail with this fix switched off.

@@ -9,7 +9,7 @@ State: fixed
 **Cause.** A new connection had 10 s for its first request while senders held as much room, since a sender can give way between two requests.
 Streams counted as senders, but a stream gives way only by being cut. Both the search for stuck clients and the thinning of busy addresses cut them.
 
-**Fix.** A node that has a stream spares no new connection (`can_spare_new` in `api/src/budget/places.rs`), as before N441's fix.
+**Fix.** A node that has a stream spares no new connection (`can_spare_new` in `api/src/budget/places.rs`), as before N441's fix. No stream is cut just for spare room.
 Nothing changes on a node without streams, such as those of `burst`, `overload` and `swamped`. A first attempt spared streams instead, and failed: see [N485](N485-idle-streams-keep-senders-out.md).
 
 **Tests.** `a_silent_connection_gives_way_before_a_stream` in `api/tests/http/stream.rs` was seen to fail without a fix.

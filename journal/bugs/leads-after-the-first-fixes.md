@@ -22,3 +22,4 @@ State: open. None has been reproduced, unless it says so.
 - Seen around restores: expired files are listed as lost for about 20 s. An original that returns after its heir's erasure lists its history as lost. With a dead store, `take-over --without-lease` and then `trust-clock` deleted history by the backup's period, and neither warned.
 - By reading: `erase` succeeds while the store is down, so losing the site then undoes it. An erasure that only a disk without that shard has does not reach the store. Going back to 0.6.0 revives revoked tokens. `convoy alerts` omits `groups_restarted`.
 - At a load of about 400 on 32 cores, `routes` failed in the runner: a node that had met a full disk printed its last line at once, but took over 1 s to exit, so the runner did not start it again. Six other scenarios broke only promises of time in that run.
+- By reading: `store_holders_orders` omits `Owner`, so an owner's erasure may reach the store without binding a restore. Seen: a missing lease is still called a returned original once there is an object to delete (N475).
