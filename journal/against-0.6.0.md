@@ -1,6 +1,6 @@
 # The bug fixes, timed against 0.6.0
 
-For [the code of 0.6.1](#the-code-of-061-acbf297e), no median is above 0.6.0's range. The first timing had the slowest alert 38 ms later, and 13 MiB more memory. The fleet held in every run.
+In [the latest timing](#later-fixes-97897845), no median is above 0.6.0's range. The first timing had the slowest alert 38 ms later, and 13 MiB more memory. The fleet held in every run.
 
 ## What was run
 
@@ -72,9 +72,9 @@ The write-ahead log's sweep (S9) and triage's tenures of tags (N322) came later,
 | memory, healthy, MiB | 1,066; 1,062; 1,062 | 1,063; 1,055; 1,084 |
 | memory, after the kill, MiB | 1,134; 1,129; 1,169 | 1,135; 1,131; 1,142 |
 
-## The code of 0.6.1: `acbf297e`
+## Later fixes: `acbf297e`
 
-The same again. It was timed before a rebase that changed only tests and the journal, and the programs have not changed since. No median is above 0.6.0's range, no fix was late, and the fleet held in every run.
+The same again. It was timed before a rebase that changed only tests and the journal. No median is above 0.6.0's range, no fix was late, and the fleet held in every run.
 The host was busier than before: the cores waited 5 to 6 s for it in four runs, and 34 s in 0.6.0's second.
 
 | | 0.6.0 | `acbf297e` |
@@ -85,3 +85,30 @@ The host was busier than before: the cores waited 5 to 6 s for it in four runs, 
 | slowest alert, ms | 258; 236; 277 | 237; 223; 232 |
 | memory, healthy, MiB | 1,083; 1,060; 1,050 | 1,059; 1,080; 1,075 |
 | memory, after the kill, MiB | 1,156; 1,149; 1,150 | 1,127; 1,154; 1,146 |
+
+## Later fixes: `97897845`
+
+The same again. No median is above 0.6.0's range, no fix was late, and the fleet held in every run. The two medians of memory are below that range, by less than 1%. Fixes made after this commit are not in the timing.
+The host was busy during the second pair: the cores waited 43 s for it in 0.6.0's run and 103 s in the fixes', against 0.2 to 0.5 s in the others. 0.6.0's own CPU a point varied by 47%, so these runs show neither a gain nor a small cost in CPU.
+
+| | 0.6.0 | `97897845` | difference |
+|---|---|---|---|
+| CPU a point, healthy | 4,163 ns (3,086 to 4,536) | 3,263 ns (3,129 to 3,968) | within the range |
+| acknowledgement, median | 34 ms (33 to 36) | 33 ms (31 to 34) | within the range |
+| acknowledgement, p99 | 98 ms (86 to 99) | 98 ms (76 to 99) | within the range |
+| slowest alert | 388 ms (291 to 412) | 294 ms (206 to 372) | within the range |
+| largest node's memory, healthy | 1,070 MiB (1,070 to 1,071) | 1,062 MiB (1,061 to 1,077) | 8 MiB less, but the ranges overlap |
+| largest node's memory, in any phase after the kill | 1,143 MiB (1,142 to 1,170) | 1,136 MiB (1,136 to 1,143) | 7 MiB less, but the ranges overlap |
+| returning node is ready | 5.4 s (4.3 to 5.9) | 4.4 s (4.1 to 4.6) | within the range |
+
+Every run, in order:
+
+| | 0.6.0 | `97897845` |
+|---|---|---|
+| CPU a point, ns | 4,163; 3,086; 4,536 | 3,968; 3,263; 3,129 |
+| acknowledgement, median, ms | 33; 36; 34 | 33; 34; 31 |
+| acknowledgement, p99, ms | 86; 99; 98 | 99; 98; 76 |
+| slowest alert, ms | 388; 412; 291 | 294; 372; 206 |
+| memory, healthy, MiB | 1,070; 1,071; 1,070 | 1,061; 1,077; 1,062 |
+| memory, after the kill, MiB | 1,170; 1,143; 1,142 | 1,143; 1,136; 1,136 |
+| ready, s | 5.4; 5.9; 4.3 | 4.1; 4.6; 4.4 |
