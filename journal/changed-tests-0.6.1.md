@@ -185,3 +185,6 @@ Testers (models) who had not written these changes reviewed them, and found each
 | `tests/kafka/check.py` | More convoys form after the kill. It was read, and not run. |
 | `open_n311_*`, `a_narrow_zone_that_is_crossed_at_the_upgrade_is_entered` | They strip one more byte, for the checkpoint's new field. They were read. |
 | the scripts of N371, N403, N404 and N416 | Three run slower, and wait for triage in place of a sleep. They passed 57 of 57 runs. |
+
+N370's two scripts got a longer period, so that the fix cannot expire during the backup. Their reviewer found that they could then pass with the bug if nodes paused, and gave the remedy: they now check the period too.
+One unit test of N470's first fix was replaced when that fix was, and N447's test became an expected failure when its fix was undone. No second reader has seen those two changes.

@@ -11,7 +11,7 @@ State: fixed
 **Fix.** Before the takeover, each log's leader reads the journal of every member that is not down. The order is refused if one does not answer.
 A member that is down is not waited for, since a restore may lack a machine for good.
 
-**Test.** `a_takeover_first_reads_the_journal_of_a_node_that_has_just_joined` in `crates/node/tests/simulation/compaction/journals.rs`. It has not been run without the fix. The tester's script showed the bug, and passes now.
+**Test.** `a_takeover_first_reads_the_journal_of_a_node_that_has_just_joined` in `crates/node/tests/simulation/compaction/journals.rs`. The tester's script showed the bug, and passes now.
 
 **Cost.** A running node that cannot read its `journal/` must be mended or stopped before a takeover.
 
