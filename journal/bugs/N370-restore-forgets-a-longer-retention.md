@@ -1,6 +1,6 @@
 # N370: a restore deletes history that a later `retain` has said to keep
 
-State: fixed, if the store or a machine of the restore has the order; two cases are open
+State: partly fixed
 
 **Found by** a developer (a model), by reading, and then shown on the real programs.
 
