@@ -22,7 +22,7 @@ use crate::frame::violation;
 const WORD: [u8; 8] = *b"\0convoy\0";
 /// Covers the frames. Nodes with different values refuse each other, so raising it costs a full stop.
 /// What nodes say in the frames changes behind a cluster version instead; see `docs/formats.md`.
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;
 /// The buffer lies under TLS, which by itself asks the socket for 4 KiB at a time.
 const READ_BUFFER_BYTES: usize = 32 << 10;
 

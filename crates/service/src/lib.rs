@@ -30,8 +30,8 @@ use serde::{Deserialize, Serialize};
 
 pub use admission::{Admission, Bounds, Source, Ticket};
 pub use charter::{
-    CLUSTER_VERSIONS, Charter, ClusterVersion, FIRST_VERSION, FOURTH_VERSION, SECOND_VERSION,
-    THIRD_VERSION, VersionChange,
+    CLUSTER_VERSIONS, Charter, ClusterVersion, FIFTH_VERSION, FIRST_VERSION, FOURTH_VERSION,
+    SECOND_VERSION, THIRD_VERSION, VersionChange,
 };
 pub use code::Code;
 pub use descent::Descent;
