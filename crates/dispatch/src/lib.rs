@@ -10,6 +10,7 @@
 //! `docs/console.md` and `docs/webhooks.md` are the manuals.
 
 mod actions;
+mod alarms;
 mod board;
 mod console;
 mod incidents;
@@ -68,6 +69,7 @@ pub struct Dispatch {
     periods: incidents::period::Periods,
     store_reads: store_reads::StoreReads,
     triage: triage::Shared,
+    alarms: alarms::Shared,
     searches: Places,
     scans: Places,
     pulses: Places,
@@ -148,6 +150,7 @@ impl Dispatch {
             periods: Default::default(),
             store_reads: Default::default(),
             triage: Default::default(),
+            alarms: Default::default(),
             scans: Places::new(SCANS_MAX, "searches by place"),
             searches: Places::new(SEARCHES_MAX, "searches"),
             lane: Lane::new(1),

@@ -20,6 +20,8 @@ pub enum Ledger {
     Meetings,
     /// The rules under which triage took each slice, and whether the cluster was taking fixes.
     Inputs,
+    /// What has been decided of each tracker's alarm.
+    Alarms,
 }
 
 /// An entry is found again by its number, or by its hour and key.

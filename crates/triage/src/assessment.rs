@@ -1,11 +1,13 @@
 //! What triage records about an alert.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use convoy_core::{GroupEvent, Millis, Point, Slice, Vehicle};
+use convoy_core::{Alarms, GroupEvent, Millis, Point, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::ledger::Presses;
 use crate::{IncidentId, IncidentKind, Life, Motion, Reason, Rule, Rules};
 
 /// The most owners, the most cargoes and the most zones that a ruling records.
@@ -110,14 +112,29 @@ impl Assessment {
     pub fn breach(&self) -> Option<&str> {
         self.reasons.iter().find_map(|(reason, _)| match reason {
             Reason::Breach(words) | Reason::Alarms(words, _) => Some(words.as_str()),
+            Reason::Presses(presses) => Some(presses.words.as_str()),
             _ => None,
         })
     }
 
     /// How many of a tracker's alarms it tells of. Whoever has seen fewer has yet to see the latest.
     pub fn alarms(&self) -> u32 {
-        let count = |it: &(Reason, _)| if let Reason::Alarms(_, count) = it.0 { count } else { 0 };
-        self.reasons.iter().map(count).sum()
+        self.presses().map_or(0, |it| it.count)
+    }
+
+    /// The tracker's alarms, if it is an alert of those.
+    pub fn presses(&self) -> Option<Cow<'_, Presses>> {
+        self.reasons.iter().find_map(|(reason, _)| match reason {
+            Reason::Presses(presses) => Some(Cow::Borrowed(presses)),
+            Reason::Alarms(words, count) => {
+                let words_apart = words.replace([' ', '(', ')'], ",");
+                let names = Alarms::named_in(words_apart.as_bytes());
+                let names = if names.is_empty() { Alarms::OTHER } else { names };
+                let (words, count) = (words.clone(), *count);
+                Some(Cow::Owned(Presses { words, count, names, listed: Vec::new() }))
+            }
+            _ => None,
+        })
     }
 
     pub fn priority(&self) -> u32 {

@@ -16,6 +16,7 @@ mod first_day;
 mod guard;
 mod incident;
 mod last_leg;
+pub mod ledger;
 mod life;
 mod lines;
 mod local;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::Rules;
+use crate::ledger::Presses;
 
 /// Time together earns all its points after this long.
 const TOGETHER_MINUTES_FULL: u32 = 30;
@@ -104,9 +105,10 @@ pub enum Reason {
     /// Release 0.6.0's [`Self::Suspect`], whose published words stay.
     Jumped,
     Breach(String),
-    /// The breach of so many of a tracker's alarms.
+    /// What releases up to 0.6.1 stored in place of [`Self::Presses`]: the words and the count.
     Alarms(String, u32),
     Suspect,
+    Presses(Presses),
 }
 
 impl fmt::Display for Reason {
@@ -123,6 +125,7 @@ impl fmt::Display for Reason {
                 f.write_str("suspect: positions have jumped or coincide, as spoofed ones do")
             }
             Self::Breach(words) | Self::Alarms(words, _) => f.write_str(words),
+            Self::Presses(presses) => f.write_str(&presses.words),
             Self::EmptyRoad => f.write_str("on an empty road"),
             Self::MixedOwners { owners } => write!(f, "mixed owners ({owners})"),
             Self::RiskZone(name) => write!(f, "in {name}, a zone of risk"),

@@ -132,6 +132,7 @@ fn reason_for(reason: &Reason, id: &IncidentId, watched: Option<Such>) -> Option
         }
         Reason::Breach(_)
         | Reason::Alarms(..)
+        | Reason::Presses(_)
         | Reason::Together { .. }
         | Reason::EmptyRoad
         | Reason::Refused

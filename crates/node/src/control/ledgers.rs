@@ -73,6 +73,7 @@ fn file_name(ledger: Ledger, (last, filed): (u64, Slice)) -> String {
         Ledger::Assessments => "assessments",
         Ledger::Meetings => "meetings",
         Ledger::Inputs => "inputs",
+        Ledger::Alarms => "alarms",
     };
     format!("ledger-{name}-{last}-{filed}")
 }

@@ -1,0 +1,79 @@
+//! The ledger of trackers' alarms, and how boards, webhooks and triage read it.
+#![allow(dead_code, reason = "its readers land next")]
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use convoy_core::Slice;
+use convoy_service::{Hour, Ledger, LedgerEntry, LedgerQuery, Result, Service};
+use convoy_triage::ledger::{AlarmEntry, AlarmNews};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::ledger::{self, Found, hour_of};
+use crate::{Dispatch, store};
+
+const PAGE_ENTRIES: usize = 1_000;
+/// How often a node that is not the coordinator looks for new entries, while somebody waits for them.
+const POLL_GAP: Duration = Duration::from_millis(250);
+
+/// An entry with its number, which is the cursor after it.
+pub type Numbered = (u64, AlarmEntry);
+
+#[derive(Default)]
+pub struct Shared {
+    /// On the coordinator, it changes after each commit that has entries.
+    pub grown: watch::Sender<()>,
+}
+
+fn numbered(number: u64, entry: &LedgerEntry) -> Option<Numbered> {
+    Some((number, store::from_bytes(&entry.value)?))
+}
+
+/// A page of the entries after a cursor, which is 0 at first. Read on from its `through`.
+pub async fn read(service: &dyn Service, after: u64) -> Result<Found<Numbered>> {
+    let query = LedgerQuery { limit: PAGE_ENTRIES, ..LedgerQuery::after(Ledger::Alarms, after) };
+    ledger::scan_past_losses(service, query, numbered).await
+}
+
+/// The same, once the ledger has grown past the cursor. It may be dropped at any time.
+pub async fn wait(dispatch: &Dispatch, after: u64) -> Result<Found<Numbered>> {
+    let mut grown = dispatch.alarms.grown.subscribe();
+    loop {
+        let found = read(&*dispatch.service, after).await?;
+        if found.through > after {
+            return Ok(found);
+        }
+        timeout(POLL_GAP, grown.changed()).await.ok();
+    }
+}
+
+/// The cursor after all entries so far.
+pub async fn last(service: &dyn Service) -> Result<u64> {
+    Ok(service.ledger(LedgerQuery::after(Ledger::Alarms, u64::MAX)).await?.last)
+}
+
+/// A cursor that precedes all entries of the slices after this one. Entries of earlier slices may
+/// follow it too, where one shard was read later than another.
+pub async fn cursor_after(service: &dyn Service, slice: Slice) -> Result<u64> {
+    let hours = hour_of(&service.charter()?.settings, slice + 1)..=Hour::MAX;
+    let query = LedgerQuery { hours, limit: 1, ..LedgerQuery::after(Ledger::Alarms, 0) };
+    let later = |number, entry: &_| numbered(number, entry).filter(|it| it.1.slice > slice);
+    let found = ledger::scan_past_losses(service, query, later).await?;
+    Ok(found.entries.first().map_or(found.through, |(number, _)| number - 1))
+}
+
+/// The latest entry of each open alert, in order, as of the cursor `through`.
+pub async fn open(service: &dyn Service) -> Result<Found<Numbered>> {
+    // An open alert has been raised within the last minutes that all shards have closed.
+    let (settings, published) = (service.charter()?.settings, service.published().await?);
+    let hours = hour_of(&settings, published) - 1..=Hour::MAX;
+    let query = LedgerQuery { hours, ..LedgerQuery::after(Ledger::Alarms, 0) };
+    let mut found = ledger::scan_past_losses(service, query, numbered).await?;
+    let of_alerts = found.entries.into_iter().filter(|it| it.1.alert().is_some());
+    let latest = BTreeMap::from_iter(of_alerts.map(|it| (it.1.vehicle.clone(), it)));
+    found.entries =
+        latest.into_values().filter(|it| !matches!(it.1.news, AlarmNews::Ended(_))).collect();
+    found.entries.sort_by_key(|it| it.0);
+    Ok(found)
+}

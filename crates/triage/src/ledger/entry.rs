@@ -1,0 +1,141 @@
+//! What the ledger of alarms holds.
+
+use convoy_core::time::rfc3339;
+use convoy_core::{Alarms, Fix, Millis, Point, Slice, Vehicle};
+use serde::{Deserialize, Serialize};
+
+use crate::Assessment;
+
+/// An alert lists its first press and its latest, so many in all.
+const PRESSES_MAX: usize = 16;
+
+/// A row with alarms, as its shard has stored it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AlarmRow {
+    pub fix: Fix,
+    pub received_ms: Millis,
+}
+
+/// One decision about a vehicle's alarms. It is made once, and never changed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AlarmEntry {
+    pub vehicle: Vehicle,
+    /// The slice in which the feed has it. That of a vehicle's next entry is no earlier, but that of
+    /// another vehicle's may be.
+    pub slice: Slice,
+    pub news: AlarmNews,
+}
+
+/// Each assessment is the whole alert after its entry, with the tags, zones and mutes that held.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AlarmNews {
+    /// The row starts an alert, or raises the open one anew.
+    Raised(AlarmRow, Assessment),
+    /// The row has a press that was entered before. Nobody is told again.
+    Repeated(AlarmRow),
+    /// The open alert has got its place, or other rules hold for it, as when its mute has ended.
+    Changed(Assessment),
+    Ended(Assessment),
+}
+
+impl AlarmEntry {
+    pub fn alert(&self) -> Option<&Assessment> {
+        match &self.news {
+            AlarmNews::Raised(_, alert) | AlarmNews::Changed(alert) | AlarmNews::Ended(alert) => {
+                Some(alert)
+            }
+            AlarmNews::Repeated(_) => None,
+        }
+    }
+
+    /// The stored row that it decides.
+    pub fn row(&self) -> Option<&AlarmRow> {
+        match &self.news {
+            AlarmNews::Raised(row, _) | AlarmNews::Repeated(row) => Some(row),
+            AlarmNews::Changed(_) | AlarmNews::Ended(_) => None,
+        }
+    }
+}
+
+/// The new alarms of one row.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Press {
+    pub alarms: Alarms,
+    /// The one time that is shown for it: its tracker's, or its arrival if that cannot be right.
+    pub time_ms: Millis,
+    pub whence: Whence,
+}
+
+/// Where a press has its place from.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Whence {
+    Own,
+    /// Its own, though its row had no usable time.
+    Undated,
+    /// Its vehicle's position of this time.
+    Borrowed(Millis),
+    Unknown,
+}
+
+impl Press {
+    pub fn words(&self) -> String {
+        let whence = match self.whence {
+            Whence::Own => format!("with its position of {}", rfc3339(self.time_ms)),
+            Whence::Undated => "with a position, but without a usable time".into(),
+            Whence::Borrowed(time_ms) => {
+                format!("without a position; this place is that of {}", rfc3339(time_ms))
+            }
+            Whence::Unknown => "without a position; its place is unknown".into(),
+        };
+        format!("its tracker has sent {}, {whence}", list(self.alarms))
+    }
+}
+
+fn list(alarms: Alarms) -> String {
+    Vec::from_iter(alarms.names()).join(", ")
+}
+
+/// The alarms that an alert tells of.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Presses {
+    /// Stored, so that what has been published stays as it is.
+    pub words: String,
+    pub count: u32,
+    pub names: Alarms,
+    /// In the order of their entries.
+    pub listed: Vec<Press>,
+}
+
+impl Presses {
+    pub fn add(&mut self, press: Press) {
+        if self.listed.len() == PRESSES_MAX {
+            self.listed.remove(1);
+        }
+        self.listed.push(press);
+        self.count += press.alarms.each().count() as u32;
+        self.names = self.names.union(press.alarms);
+        self.reword();
+    }
+
+    /// Gives the latest press the place of a position, and returns that.
+    pub fn place_at(&mut self, position: Fix) -> Point {
+        if let Some(latest) = self.listed.last_mut() {
+            latest.whence = Whence::Borrowed(position.time_ms);
+        }
+        self.reword();
+        position.point
+    }
+
+    /// Whether it counts alarms that it does not list.
+    pub fn is_abridged(&self) -> bool {
+        self.listed.iter().flat_map(|it| it.alarms.each()).count() < self.count as usize
+    }
+
+    fn reword(&mut self) {
+        let Some(latest) = self.listed.last() else { return };
+        self.words = latest.words();
+        if self.count > 1 {
+            self.words += &format!(" ({} alarms in all: {})", self.count, list(self.names));
+        }
+    }
+}
