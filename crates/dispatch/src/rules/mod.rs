@@ -136,6 +136,11 @@ impl Rules {
         Self { former_bounds: bounds_of(former.iter().map(|it| &it.shape)), former, ..self }
     }
 
+    #[allow(dead_code)]
+    pub fn at(&self, time_ms: Millis) -> convoy_triage::At<'_> {
+        <dyn convoy_triage::Rules>::at(self, time_ms)
+    }
+
     /// Grows with every change, those to tags included.
     pub fn revision(&self) -> u64 {
         self.version.max(self.tags.version)

@@ -101,13 +101,25 @@ pub struct Tagged<'a> {
     pub setters: setters::Setters,
 }
 
+impl Tag {
+    pub fn picks(&self, tags: convoy_triage::Tags) -> bool {
+        match &self.1 {
+            Pick::Watched => tags.watched,
+            Pick::Owner(name) => name.is(tags.owner),
+            Pick::Cargo(name) => name.is(tags.cargo),
+        }
+    }
+}
+
+impl<'a> From<Tagged<'a>> for convoy_triage::Tags<'a> {
+    fn from(Tagged { owner, cargo, watched, .. }: Tagged<'a>) -> Self {
+        Self { owner, cargo, watched }
+    }
+}
+
 impl Tagged<'_> {
     pub fn has(&self, tag: &Tag) -> bool {
-        match &tag.1 {
-            Pick::Watched => self.watched,
-            Pick::Owner(name) => name.is(self.owner),
-            Pick::Cargo(name) => name.is(self.cargo),
-        }
+        tag.picks((*self).into())
     }
 }
 
