@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Body;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use convoy_api::{Allowed, ApiError, Change, ErrorBody, Tenant, scope};
+use convoy_api::{Allowed, ApiError, Change, ErrorBody, Params, Tenant, scope};
 use convoy_service::ServiceError;
 use futures::StreamExt;
-use serde::Serialize;
-use utoipa::ToSchema;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
 use super::Bucket;
+use super::replaced::Replaced;
 use super::rows::{self, Row};
 use super::save::save;
 use crate::input::Upload;
@@ -29,21 +30,38 @@ pub struct TagsSaved {
     watched: usize,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct TagsQuery {
+    /// With `none`, nothing is saved if a watch would end, or an owner or cargo would be replaced.
+    /// The answer then lists those, and has the `digest` to give here if you agree.
+    if_replaces: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct TagsTaken {
+    #[serde(flatten)]
+    cause: ErrorBody,
+    replaced: Replaced,
+}
+
 /// Set the tags of some vehicles
 ///
 /// The body is checked as a whole first. It is then saved in parts, so repeat a request that fails.
 #[utoipa::path(post, path = "/v1/tags", operation_id = "tag", tag = "vehicles",
-    request_body(content((Vec<Row> = "application/json"), (String = "text/csv"))),
+    params(TagsQuery), request_body(content((Vec<Row> = "application/json"), (String = "text/csv"))),
     responses(
         (status = 200, description = "All rows are stored", body = TagsSaved),
         (status = 409, description = "The tags would pass their limit, or a tenant would change one that the service has set", body = ErrorBody),
+        (status = 412, description = "It would replace other tags than `if_replaces` says; none is stored", body = TagsTaken),
     ))]
 pub async fn post(
     caller: Allowed<scope::OrTenant<scope::Dispatch>>,
     dispatch: Shared,
     headers: HeaderMap,
+    Params(TagsQuery { if_replaces }): Params<TagsQuery>,
     upload: Upload,
-) -> Result<Json<TagsSaved>, ApiError> {
+) -> Result<Response, ApiError> {
     let _turn = dispatch.tagging.lock().await;
     let media_type = headers.get(header::CONTENT_TYPE).and_then(|it| it.to_str().ok());
     let is_json = media_type.is_some_and(|it| it.starts_with("application/json"));
@@ -52,7 +70,19 @@ pub async fn post(
         let edits = if is_json { rows::read_json(&body) } else { rows::read_csv(&body) };
         if let Some(tenant) = tenant { edits?.of_tenant(&tenant) } else { edits }
     };
-    let edits = Arc::new(dispatch.bulk.run(read).await.map_err(ApiError::bad_request)?);
+    let mut edits = dispatch.bulk.run(read).await.map_err(ApiError::bad_request)?;
+    if let Some(digest) = if_replaces {
+        let tags = dispatch.rules.current(&*dispatch.service).await?.tags.clone();
+        edits.agreed = Some(tags.clone());
+        let replaced;
+        (replaced, edits) = dispatch.bulk.run(move || (Replaced::of(&edits, &tags), edits)).await;
+        if replaced.digest != digest {
+            let status = StatusCode::PRECONDITION_FAILED;
+            let cause = ApiError::new(status, "this would replace other tags than were agreed to");
+            return Ok((status, Json(TagsTaken { cause: cause.into(), replaced })).into_response());
+        }
+    }
+    let edits = Arc::new(edits);
     let tags = save(&dispatch, &edits, caller.name).await?;
     let count = move || {
         let (tagged, watched) = tags.counts(caller.tenant.as_ref());
@@ -61,7 +91,7 @@ pub async fn post(
     let saved = dispatch.bulk.run(count).await;
     dispatch.triage.want();
     board::show_own_change(&dispatch).await;
-    Ok(Json(saved))
+    Ok(Json(saved).into_response())
 }
 
 pub(super) fn to_csv(bucket: &Bucket, tenant: Option<&Tenant>) -> Vec<u8> {

@@ -8,6 +8,7 @@ mod differences;
 pub mod endpoints;
 pub mod former;
 mod patch;
+mod replaced;
 mod rows;
 mod save;
 pub mod setters;

@@ -37,11 +37,13 @@ pub struct Edits {
     rows: Vec<Vec<Row>>,
     /// Who makes them, unless it is the service.
     pub tenant: Option<Tenant>,
+    /// The tags of which their author has agreed to what is replaced. No later one may be.
+    pub agreed: Option<Arc<Tags>>,
 }
 
 impl Edits {
     fn new() -> Self {
-        Self { rows: (0..BUCKETS).map(|_| Vec::new()).collect(), tenant: None }
+        Self { rows: (0..BUCKETS).map(|_| Vec::new()).collect(), tenant: None, agreed: None }
     }
 
     fn push(&mut self, row: Row) -> Result<(), String> {
@@ -69,12 +71,16 @@ impl Edits {
         Ok(edits)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Row> {
+        self.rows.iter().flatten()
+    }
+
     pub fn count(&self) -> usize {
         self.rows.iter().map(Vec::len).sum()
     }
 
     pub fn only_removes(&self) -> bool {
-        self.rows.iter().flatten().all(|row| {
+        self.iter().all(|row| {
             row.watched != Some(true) && row.owner.iter().chain(&row.cargo).all(|it| it.is_empty())
         })
     }
@@ -119,9 +125,18 @@ fn read_header(header: &csv::StringRecord) -> Result<[Option<usize>; 4], String>
 }
 
 pub fn read_csv(body: &[u8]) -> Result<Edits, String> {
-    let explain = |error: csv::Error| match error.kind() {
-        csv::ErrorKind::Utf8 { .. } => format!("save the file as UTF-8: {error}"),
-        _ => error.to_string(),
+    let at = |position: Option<&csv::Position>, why: String| {
+        format!("line {}: {why}", position.map_or(1, |it| line_at(body, it.byte() as usize)))
+    };
+    let explain = |error: csv::Error| {
+        let why = match error.kind() {
+            csv::ErrorKind::Utf8 { .. } => "save the file as UTF-8".into(),
+            csv::ErrorKind::UnequalLengths { expected_len, len, .. } => {
+                format!("it has {len} cells, and the header has {expected_len}")
+            }
+            _ => error.to_string(),
+        };
+        at(error.position(), why)
     };
     let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(body);
     let places = read_header(reader.headers().map_err(explain)?)?;
@@ -139,9 +154,16 @@ pub fn read_csv(body: &[u8]) -> Result<Edits, String> {
             let (owner, cargo) = (owner.map(from_cell), cargo.map(from_cell));
             edits.push(Row { vehicle: from_cell(vehicle), owner, cargo, watched })
         });
-        row.map_err(|why| format!("line {}: {why}", record.position().map_or(0, |it| it.line())))?;
+        row.map_err(|why| at(record.position(), why))?;
     }
     Ok(edits)
+}
+
+/// The line of the record that the reader has found from this byte on. Its own count stops before the
+/// breaks that it skips there, which in a file with CRLF include the end of the line before.
+fn line_at(body: &[u8], byte: usize) -> usize {
+    let skipped = body[byte..].iter().take_while(|it| matches!(it, b'\r' | b'\n')).count();
+    1 + body[..byte + skipped].iter().filter(|it| **it == b'\n').count()
 }
 
 /// Such as `3.56938E+14`.
@@ -185,6 +207,12 @@ impl Tags {
             let (changes, old) = tags.buckets[number].clone();
             let mut rows: BTreeMap<_, _> = old.rows().collect();
             for row in &edits.rows[number] {
+                let seen = edits.agreed.as_ref().map(|it| it.of(&row.vehicle));
+                if seen.is_some_and(|seen| row.undoes(seen, old.get(&row.vehicle))) {
+                    let why = "a colleague has just changed one of these tags, so the import has \
+                               stopped partway; import the file again";
+                    return Err(why.into());
+                }
                 rows.entry(&row.vehicle).or_default().edit(row, edits.tenant.as_ref())?;
             }
             let mut new =
@@ -252,7 +280,9 @@ mod tests {
 
     #[test]
     fn a_file_that_cannot_be_read_names_the_cause() {
-        let cases: [(&[u8], &str); 6] = [
+        let cases: [(&[u8], &str); 8] = [
+            (b"vehicle,watched\r\na,1\r\n\r\nb,maybe\r\n", "line 4: watched"),
+            (b"vehicle,watched\r\na,1\r\nb\r\n", "line 3: it has 1 cells"),
             (b"vehicle;owner\na;b\n", "with commas between"),
             (b"a,acme\n", "the column \"a\""),
             (b"vehicle,owner\na,M\xfcller\n", "UTF-8"),
