@@ -22,6 +22,9 @@ const PARTED_STATE_VERSION: u8 = 5;
 const PLAIN_STATE_VERSION: u8 = 6;
 /// A checkpoint of the control log without the latest stamp.
 const UNSTAMPED_STATE_VERSION: u8 = 7;
+/// That of release 0.6.1, which has no epochs. The version before it has no losses either.
+const EPOCHLESS_STATE_VERSION: u8 = 9;
+const LOSSLESS_STATE_VERSION: u8 = EPOCHLESS_STATE_VERSION - 1;
 
 /// Reads a checkpoint of the control log, if it has an earlier form. The count is of the parts that
 /// its knowledge still lacks.
@@ -44,6 +47,11 @@ pub fn control_state(saved: &[u8]) -> io::Result<Option<(State, Knowledge, usize
                 decode_stored(UNSTAMPED_STATE_VERSION, saved)?;
             state.receipts = receipts;
             (state, head)
+        }
+        Some(&(LOSSLESS_STATE_VERSION | EPOCHLESS_STATE_VERSION)) => {
+            let ((state, head, receipts, stamp_ms, continuity, episodes), losses) =
+                with_losses(EPOCHLESS_STATE_VERSION, saved)?;
+            State::assemble((state, head, receipts, stamp_ms, continuity, episodes, losses))
         }
         _ => return Ok(None),
     };

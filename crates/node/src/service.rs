@@ -11,13 +11,14 @@ use convoy_core::{
 };
 use convoy_history::Kind;
 use convoy_service::{
-    Append, Area, Charter, ClusterStatus, Descent, FeedPage, Health, Ingested, LedgerPage,
+    Append, Area, Charter, ClusterStatus, Descent, Epoch, FeedPage, Health, Ingested, LedgerPage,
     LedgerQuery, Order, Phrase, Record, RecordChange, Report, Result, RouteInputsPage, Service,
     Sighting, Source, Ticket,
 };
 use futures::stream::BoxStream;
 
 use crate::cluster::{backup, init, lost_logs, steward};
+use crate::control::epochs::ReadEpochs;
 use crate::control::inputs::{AddInputs, ReadInputs};
 use crate::control::ledgers::{AppendEntries, ReadLedger};
 use crate::control::records::{ChangeRecords, ReadRecords};
@@ -260,6 +261,10 @@ impl Service for Node {
 
     async fn descent(&self) -> Result<Descent> {
         Ok(crate::history::lineage::descent(&self.histories).await?)
+    }
+
+    async fn epochs(&self) -> Result<Vec<Epoch>> {
+        Ok(self.base.ask(CONTROL, &ReadEpochs).await?)
     }
 
     async fn status(&self) -> Result<ClusterStatus> {

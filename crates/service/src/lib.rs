@@ -7,6 +7,7 @@ mod charter;
 mod code;
 mod descent;
 mod drawer;
+mod epoch;
 mod ingest;
 mod ledger;
 mod phrase;
@@ -36,6 +37,7 @@ pub use charter::{
 pub use code::Code;
 pub use descent::Descent;
 pub use drawer::Drawer;
+pub use epoch::{Epoch, EpochCause};
 pub use ingest::{IngestAnswer, Refusal, RefusalStatus};
 pub use ledger::{Append, HOUR_MS, Hour, Ledger, LedgerEntry, LedgerPage, LedgerQuery};
 pub use phrase::Phrase;
@@ -199,6 +201,11 @@ pub trait Service: Send + Sync + 'static {
     /// The restores that have led to this cluster. It sees a takeover that was answered before the call.
     async fn descent(&self) -> Result<Descent> {
         Ok(Descent::of_founder(self.charter()?.cluster.clone()))
+    }
+
+    /// Oldest first. It fails while the control log has gone back, and has yet to record that.
+    async fn epochs(&self) -> Result<Vec<Epoch>> {
+        Ok(Vec::new())
     }
 
     /// This node's best guess at the cluster's time, for readers. What is stored takes a stamp.

@@ -12,11 +12,13 @@ use convoy_service::ServiceError;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::ClusterNode;
 use super::founding::greet_at;
 use super::hosting::AskLatestEpoch;
 use crate::base::replicas::require_leading;
+use crate::codec::encode;
 use crate::control::ControlCopy;
 use crate::rpc::{Call, Fault, PATIENCE, Result, unavailable};
 use crate::topology::{CONTROL, Placement, Topology, View};
@@ -200,7 +202,7 @@ pub async fn recover_topology(node: &ClusterNode, control: &ControlCopy) -> Resu
         known.shard_placements().take(known.shard_maps.current.shards()).any(is_whole);
     if node.view()?.topology.version == known.version && known.groups.iter().all(is_heard) {
         tracing::warn!(known.version, "the control log takes its members' topology");
-        control.adopt(known, has_witness).await?;
+        control.adopt(known, has_witness, xxh3_64(&encode(&node.token()))).await?;
     }
     Ok(())
 }

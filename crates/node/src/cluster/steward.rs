@@ -221,7 +221,7 @@ impl Call for Command {
     type Reply = Option<u64>;
 
     async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<Option<u64>> {
-        let control = node.control.governing()?;
+        let control = node.control.leading_in_epoch()?;
         // In this order, so that a topology which shows the order's effect comes with its receipt.
         let mut next = node.view()?.topology.clone();
         let periods = Periods::of(&self.order, self.version)?;

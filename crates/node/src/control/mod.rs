@@ -5,6 +5,7 @@ pub mod alerts;
 pub mod annex;
 pub mod continuity;
 pub mod episodes;
+pub mod epochs;
 pub mod inputs;
 pub mod ledgers;
 pub mod overtaken;
@@ -28,8 +29,8 @@ use bytes::Bytes;
 use convoy_core::{Millis, Slice};
 use convoy_replica::{Applied, Checkpoint, Files, GroupId, Machine, Replica};
 use convoy_routes::Knowledge;
-use convoy_service::ServiceError;
 use convoy_service::wire::Losses;
+use convoy_service::{Epoch, EpochCause, ServiceError};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -48,7 +49,7 @@ use self::school::{Learning, School};
 use crate::base::BaseNode;
 use crate::base::replicas::require_leading;
 use crate::chunks::Proposer;
-use crate::codec::{decode, encode, split_entry};
+use crate::codec::{decode, decode_stored, encode, split_entry};
 use crate::history::HistoryNode;
 use crate::rpc::{Fault, Result};
 use crate::topology::CONTROL;
@@ -63,6 +64,8 @@ crate::rpc::calls! {
     113 => ledgers::AppendEntries,
     114 => ledgers::ReadLedger,
     115 => continuity::AskDigest,
+    116 => epochs::BeginEpoch,
+    117 => epochs::ReadEpochs,
     119 => stamps::AskStamp,
     130 => retention::CountAge,
     131 => overtaken::TakeTurn,
@@ -130,7 +133,7 @@ impl ControlNode {
 }
 
 /// The first byte of a checkpoint. It also stands for the form of the log's entries.
-const STATE_VERSION: u8 = 9;
+const STATE_VERSION: u8 = 10;
 
 /// An entry of the control log. One that does not follow from the state changes nothing, so each
 /// is safe to repeat.
@@ -165,10 +168,9 @@ pub enum Command {
     RestartGroups,
     /// Takes the place of `Records` and `Append`, which only earlier releases have logged.
     Change(ChangeRecords, Option<convoy_service::Append>),
-    /// Takes a topology that need not follow from its own: see [`rejoin`].
-    Adopt {
+    /// An `Adopt` of release 0.6.1, which begins no epoch.
+    OldAdopt {
         topology: Topology,
-        /// Whether some shard has kept its majority, and so shows how far this log had come.
         has_witness: bool,
     },
     /// The next slice has yet to close, so no lost copy of this log has published it.
@@ -177,6 +179,18 @@ pub enum Command {
     Rejoin {
         from: Slice,
         to: Slice,
+    },
+    /// See [`epochs`].
+    Epoch {
+        id: u64,
+        cause: EpochCause,
+    },
+    /// Takes a topology that need not follow from its own, and begins an epoch: see [`rejoin`].
+    Adopt {
+        topology: Topology,
+        /// Whether some shard has kept its majority, and so shows how far this log had come.
+        has_witness: bool,
+        epoch: u64,
     },
 }
 
@@ -189,18 +203,19 @@ pub struct State {
     ledgers: Ledgers,
     uptime: Uptime,
     fixes: FixRetention,
-    /// Stored after the rest.
+    /// This field and those below are stored after the rest, as `save` says.
     #[serde(skip)]
     pub receipts: Receipts,
-    /// The latest stamp given. It is stored after the receipts.
+    /// The latest stamp given.
     #[serde(skip)]
     stamp_ms: Millis,
-    /// Stored after that.
     #[serde(skip)]
     pub continuity: Continuity,
-    /// Stored next, before the alert log's losses.
     #[serde(skip)]
     pub episodes: Episodes,
+    /// Oldest first.
+    #[serde(skip)]
+    pub epochs: Vec<Epoch>,
 }
 
 pub struct ControlMachine {
@@ -237,7 +252,17 @@ impl ControlCopy {
     }
 }
 
+/// A checkpoint's first fields, with the head of the route model among them.
+pub type StoredParts = (State, Bytes, Receipts, Millis, Continuity, Episodes, Losses);
+
 impl State {
+    /// Returns the head of the route model too.
+    pub fn assemble(parts: StoredParts) -> (Self, Bytes) {
+        let (mut state, head, receipts, stamp_ms, continuity, episodes, losses) = parts;
+        state.alerts.losses = losses;
+        (Self { receipts, stamp_ms, continuity, episodes, ..state }, head)
+    }
+
     /// A state from before there were ledgers, whose actions are among its records.
     pub fn without_ledgers(
         topology: Topology,
@@ -395,7 +420,9 @@ async fn change_aside<S: Clone + Send + 'static, T: Send + 'static>(
 
 fn save(state: &State, head: Bytes) -> Vec<u8> {
     let State { receipts, stamp_ms, continuity, episodes, alerts, .. } = state;
-    encode(&(STATE_VERSION, state, head, receipts, stamp_ms, continuity, episodes, &alerts.losses))
+    let of_version_9 = (state, head, receipts, stamp_ms, continuity, episodes, &alerts.losses);
+    let of_version_10 = (&state.epochs,);
+    encode(&(STATE_VERSION, of_version_9, of_version_10))
 }
 
 /// Reads a checkpoint. Returns how many parts its knowledge still lacks, too.
@@ -403,10 +430,9 @@ fn load(saved: &[u8]) -> io::Result<(State, Knowledge, usize)> {
     if let Some(loaded) = legacy::control_state(saved)? {
         return Ok(loaded);
     }
-    let (fields, losses) = legacy::with_losses(STATE_VERSION, saved)?;
-    let (state, head, receipts, stamp_ms, continuity, episodes): (_, Bytes, _, _, _, _) = fields;
-    let mut state = State { receipts, stamp_ms, continuity, episodes, ..state };
-    state.alerts.losses = losses;
+    let (of_version_9, of_version_10) = decode_stored(STATE_VERSION, saved)?;
+    let (mut state, head) = State::assemble(of_version_9);
+    (state.epochs,) = of_version_10;
     let (knowledge, parts) = Knowledge::load_head(&head).map_err(io::Error::other)?;
     Ok((state, knowledge, parts))
 }
@@ -447,7 +473,12 @@ impl Machine for ControlMachine {
                 Command::Publish(slice) => state.publish(slice, &payload),
                 Command::PublishEmpty(slice) => state.alerts.publish(slice, Bytes::new()),
                 Command::RestartGroups => state.restart_groups(),
-                Command::Adopt { topology, has_witness } => state.adopt(topology, has_witness),
+                Command::OldAdopt { topology, has_witness } => state.adopt(topology, has_witness),
+                Command::Adopt { topology, has_witness, epoch } => {
+                    state.adopt(topology, has_witness);
+                    state.begin_epoch(epoch, EpochCause::StaleCopy);
+                }
+                Command::Epoch { id, cause } => state.begin_epoch(id, cause),
                 Command::EndDoubt => state.end_doubt(),
                 Command::Rejoin { from, to } => state.rejoin(from, to),
                 Command::Settle(_) | Command::Barrier => {}
@@ -501,6 +532,17 @@ mod tests {
         let (mut state, ..) = load(&save(&state, head)).unwrap();
         state.obey(7, change(2)).unwrap();
         assert_eq!((state.topology.version, state.has_obeyed(8), state.stamp_ms), (1, false, 5));
+    }
+
+    #[test]
+    fn an_epoch_begins_once_and_outlasts_a_checkpoint() {
+        let head = Bytes::from(Knowledge::new(Default::default()).save_head());
+        let mut state = State { alerts: AlertLog::starting_at(100), ..State::default() };
+        state.begin_epoch(7, EpochCause::Restore);
+        let (mut state, ..) = load(&save(&state, head)).unwrap();
+        state.alerts.skip(100, 120);
+        state.begin_epoch(7, EpochCause::Restore);
+        assert_eq!(state.epochs, [Epoch { id: 7, cause: EpochCause::Restore, lost_from: 100 }]);
     }
 
     /// That release was taught 30 trips of 3.8 km from one place: half east, and half east and north.

@@ -26,10 +26,10 @@ impl ControlCopy {
             && self.adopted_in_term.load(Relaxed) != replica.term
     }
 
-    pub async fn adopt(&self, mut topology: Topology, has_witness: bool) -> Result<()> {
+    pub async fn adopt(&self, mut topology: Topology, has_witness: bool, epoch: u64) -> Result<()> {
         let term = self.replica.state().term;
         topology.begin_era();
-        self.propose(&Command::Adopt { topology, has_witness }, &[]).await?;
+        self.propose(&Command::Adopt { topology, has_witness, epoch }, &[]).await?;
         self.adopted_in_term.store(term, Relaxed);
         Ok(())
     }

@@ -88,7 +88,7 @@ impl History {
     }
 
     /// Whether it has taken the first step after a restore, if there was one.
-    pub(super) fn is_resumed(&self, node: &HistoryNode) -> bool {
+    pub fn is_resumed(&self, node: &HistoryNode) -> bool {
         self.replayed_as(node).is_ok_and(|it| Some(it) == node.cluster_id())
     }
 }

@@ -4,6 +4,7 @@ use async_trait::async_trait;
 use convoy_core::{Millis, Settings, Slice};
 use convoy_history::{Kind, Period, Span};
 use convoy_replica::Machine;
+use convoy_service::EpochCause;
 use serde::{Deserialize, Serialize};
 
 /// The files of the control log and the annexes that are history. Each name ends in a slice, and the
@@ -59,3 +60,10 @@ pub struct RetainAgain(pub Vec<Period>);
 /// Has the coordinator revoke those of some tokens that the control log still has.
 #[derive(Serialize, Deserialize)]
 pub struct RevokeAgain(pub Vec<u128>);
+
+/// Has the coordinator log an epoch, unless it has one with this ID.
+#[derive(Serialize, Deserialize)]
+pub struct BeginEpoch {
+    pub id: u64,
+    pub cause: EpochCause,
+}

@@ -11,6 +11,7 @@ use convoy_core::Millis;
 use convoy_history::{Edit, Fork, Journal, JournalEntry, Lineage, Timeline, has_all_since};
 use convoy_net::Address;
 use convoy_replica::GroupId;
+use convoy_service::EpochCause;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -18,6 +19,7 @@ use tokio::time::timeout;
 use super::HistoryNode;
 use super::journal::{ReadJournal, Stored, founded_as};
 use super::lineage::{Heir, RESTORED_NOTE, SLICE_NOTE, authors, has_taken_over};
+use super::logs::BeginEpoch;
 use super::read::{HEAD_START, holders};
 use crate::codec::{decode, encode};
 use crate::rpc::{Call, Result, Tagged, unavailable};
@@ -116,6 +118,9 @@ impl Heir<'_> {
             return Ok(());
         }
         let is_old = is_old_restore(node).await?;
+        if group == CONTROL && !is_old {
+            node.ask(CONTROL, &BeginEpoch { id: own, cause: EpochCause::Restore }).await?;
+        }
         let end = |lineage: &Lineage| match is_old {
             true => Some(Edit::Lineage(Lineage { unheard: Default::default(), ..lineage.clone() })),
             false => Some(Edit::Restored(lineage.clone(), fork)),

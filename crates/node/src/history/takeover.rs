@@ -15,19 +15,22 @@ use bytes::Bytes;
 use convoy_core::Millis;
 use convoy_history::{Catalog, Edit, JournalEntry, Leases, Lineage, Segment, Statement, Timeline};
 use convoy_replica::{GroupId, Replica};
-use convoy_service::{Descent, ServiceError};
+use convoy_service::{Descent, EpochCause, ServiceError};
 use futures::future::try_join_all;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::bucket::ask;
 use super::journal::{RENEWAL_PAUSE, Stored, read_lease, spread};
 use super::lineage::{FENCED, Heir, authors, descent};
+use super::logs::BeginEpoch;
 use super::recall::ForgoStore;
 use super::remote::{INTERVAL, Survey, file_name, of_logs_from, survey};
 use super::{History, HistoryNode, Job};
 use crate::RemoteStore;
+use crate::codec::encode;
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::topology::CONTROL;
 
@@ -262,6 +265,10 @@ impl Call for TakeOver {
             stored.add(stored.own, JournalEntry::Owner).await?;
             stored.lift_fence().await?;
         }
+        if group == CONTROL && gains_readers(&heir.history.catalog().lineage, &leases) {
+            let id = xxh3_64(&encode(&(node.view()?.cluster, &leases)));
+            node.ask(CONTROL, &BeginEpoch { id, cause: EpochCause::TakeOver }).await?;
+        }
         heir.edit(|catalog| {
             Some(Edit::Lineage(Lineage {
                 taken: Some(leases.clone()),
@@ -271,6 +278,15 @@ impl Call for TakeOver {
             }))
         })
         .await
+    }
+}
+
+/// Whether another cluster may have served the readers until this takeover, which found these `leases`.
+fn gains_readers(lineage: &Lineage, leases: &Leases) -> bool {
+    match &lineage.taken {
+        None => lineage.is_drill() || !leases.is_empty(),
+        // An earlier one that could not reach the store has no leases, and has told the readers.
+        Some(earlier) => !earlier.is_empty() && !leases.is_empty() && earlier != leases,
     }
 }
 

@@ -32,7 +32,7 @@ use crate::base::version;
 use crate::clock::{real_span, since_close, until_close};
 use crate::codec::encode;
 use crate::control::continuity::Continuity;
-use crate::control::{Command, ControlCopy, annex, rejoin};
+use crate::control::{Command, ControlCopy, annex, epochs, rejoin};
 use crate::ranges;
 use crate::routes;
 use crate::rpc::{Fault, PATIENCE, Result, unavailable};
@@ -85,8 +85,10 @@ pub async fn run(node: Arc<SliceNode>) {
         if !state.leading {
             continue;
         }
-        if control.may_be_stale() {
-            node.history.lock().trouble = Some(rejoin::WAITING.into());
+        let awaits_epoch = node.control.awaits_epoch(&control);
+        if awaits_epoch || control.may_be_stale() {
+            let why = if awaits_epoch { epochs::WAITING } else { rejoin::WAITING };
+            node.history.lock().trouble = Some(why.into());
             sleep(Duration::from_millis(50)).await;
             continue;
         }

@@ -8,7 +8,7 @@ use convoy_core::{Fix, FixBatch, Point, Verdict};
 use convoy_history::{Erasure, JournalEntry, Period, Statement};
 use convoy_node::RemoteStore;
 use convoy_replica::sim::DiskImage;
-use convoy_service::{ClusterStatus, Order, Service};
+use convoy_service::{ClusterStatus, EpochCause, Order, Service};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -1270,6 +1270,46 @@ fn an_erasure_is_in_the_store_by_its_answer() {
             let keys = story.keys_of("journal").await;
             assert_eq!(keys.iter().filter(|it| it.contains(".erased.")).count(), count);
         }
+    });
+}
+
+#[test]
+fn a_restore_a_takeover_and_a_last_copy_each_begin_one_epoch_and_a_restart_none() {
+    use EpochCause::{Restore, StaleCopy, TakeOver};
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let causes = async || {
+            cluster.until("there are three copies", Cluster::is_redundant).await;
+            let epochs = cluster.node(1).unwrap().epochs().await.unwrap();
+            Vec::from_iter(epochs.iter().map(|it| it.cause))
+        };
+        let images = back_up(&cluster, "then").await;
+        let last = cluster.node(0).unwrap().published().await.unwrap();
+        sleep(seconds(20.0)).await;
+        assert_eq!(causes().await, []);
+
+        restart_from(&cluster, &images).await;
+        assert_eq!(causes().await, [Restore]);
+        let lost_from = cluster.node(0).unwrap().epochs().await.unwrap()[0].lost_from;
+        assert!((last..=last + 1).contains(&lost_from), "{lost_from} {last}");
+        cluster.heal().await;
+        for _ in 0..2 {
+            order(&cluster, TAKE_OVER).await.unwrap();
+        }
+        (0..3).for_each(|server| cluster.crash(server));
+        for server in 0..3 {
+            cluster.start(server).await;
+        }
+        assert_eq!(causes().await, [Restore, TakeOver]);
+
+        for server in 1..3 {
+            cluster.crash(server);
+            cluster.servers[server].disk.wipe();
+            cluster.start(server).await;
+        }
+        sleep(seconds(10.0)).await;
+        order(&cluster, Order::TrustDisk).await.unwrap();
+        assert_eq!(causes().await, [Restore, TakeOver, StaleCopy]);
     });
 }
 
