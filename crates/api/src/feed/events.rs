@@ -10,6 +10,9 @@ use axum::extract::Request;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use convoy_service::wire::{Cursor, Progress};
+use headers_accept::Accept;
+use headers_core::Header;
+use mediatype::{MediaType, media_type};
 
 use super::body::{self, Run};
 use super::reader::Reader;
@@ -21,8 +24,21 @@ use crate::{ApiError, ErrorBody};
 const HEARTBEAT: Duration = Duration::from_secs(15);
 
 pub fn are_asked_for(request: &Request) -> bool {
-    let accept = || request.headers().get(header::ACCEPT)?.to_str().ok();
-    request.uri().path() == "/v1/alerts" && accept().is_some_and(|it| it.contains(EVENT_STREAM))
+    request.uri().path() == "/v1/alerts" && are_preferred(request.headers())
+}
+
+/// Whether `Accept` names the stream, and ranks it above a page. A client that only allows it, as by
+/// `text/*`, does not expect an answer without end.
+pub fn are_preferred(headers: &HeaderMap) -> bool {
+    let page = media_type!(APPLICATION / JSON);
+    const STREAM: MediaType = media_type!(TEXT / EVENT_STREAM);
+    let Ok(accept) = Accept::decode(&mut headers.get_all(header::ACCEPT).iter()) else {
+        return false;
+    };
+    // The stream is offered as it was asked for, since a parameter such as `charset` must match too.
+    let streams = accept.media_types().filter(|it| it.essence() == STREAM).map(|it| it.to_ref());
+    let offered = Vec::from_iter([page.clone()].into_iter().chain(streams));
+    accept.negotiate(&offered).is_some_and(|best| *best != page)
 }
 
 pub fn answer(

@@ -116,7 +116,7 @@ pub struct AlertsQuery {
 
 /// Read the alert feed
 ///
-/// With `Accept: text/event-stream`, the answer is a stream of server-sent events without end.
+/// If `Accept` ranks `text/event-stream` first, the answer is a stream of server-sent events without end.
 #[utoipa::path(get, path = "/v1/alerts", operation_id = "alerts", tag = "alerts",
     params(
         AlertsQuery,
@@ -136,7 +136,7 @@ pub async fn get(
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or("?"));
-    let streams = text("accept").is_some_and(|accept| accept.contains(EVENT_STREAM));
+    let streams = events::are_preferred(&headers);
     let wait_s = query.wait.unwrap_or(0.0);
     if !(0.0..=WAIT_S_MAX).contains(&wait_s) {
         return Err(ApiError::bad_request(format!("wait is {wait_s}; allowed: 0 to {WAIT_S_MAX}")));

@@ -362,3 +362,26 @@ async fn readers_that_hang_in_old_slices_take_no_turn_from_those_of_new_ones() {
 async fn readers_that_hang_in_the_store_hold_up_no_other_however_short_history_local_is() {
     assert!(is_answered_beside_stuck_readers(60, Some(70)).await);
 }
+
+#[tokio::test]
+async fn the_accept_header_is_read_by_its_weights() {
+    let node = Node::open().await;
+    story(&node);
+    let (page, stream) = ("application/json", "text/event-stream");
+    for (accept, given) in [
+        ("application/json, text/event-stream", page),
+        ("text/event-stream;q=0.1, application/json", page),
+        ("text/event-stream;q=0, */*", page),
+        ("*/*", page),
+        ("text/*", page),
+        ("text/html", page),
+        ("text/event-stream, application/json", stream),
+        ("application/json;q=0.5, text/event-stream", stream),
+        ("*/*, text/event-stream", stream),
+        ("Text/Event-Stream", stream),
+        ("text/event-stream; charset=utf-8", stream),
+    ] {
+        let answer = node.get("/v1/alerts").header("accept", accept).send().await.unwrap();
+        assert_eq!(answer.headers()["content-type"], given, "{accept}");
+    }
+}

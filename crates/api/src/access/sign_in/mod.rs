@@ -4,6 +4,7 @@
 //! the provider. Programs show the provider's token with each request, which is checked against its
 //! last known keys.
 
+mod jwt;
 mod provider;
 mod settings;
 
@@ -15,7 +16,6 @@ use axum::Json;
 use axum::http::StatusCode;
 use convoy_service::{HOUR_MS, Hour, Ledger, LedgerQuery, RecordChange, Service, ServiceError};
 use jiff::Timestamp;
-use openidconnect::core::CoreIdToken;
 use openidconnect::{Nonce, RedirectUrl};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -26,7 +26,7 @@ pub(super) use self::provider::Provider;
 use self::settings::Settings;
 use super::issued::{self, NewToken, Token};
 use super::tokens::{Entry, Grant};
-use super::{Allowed, Revocation, scope, unknown};
+use super::{Allowed, Revocation, scope};
 use crate::{Api, ApiError, ApiState, Change, ErrorBody, JsonBody};
 
 pub(super) const KEY: &str = "sign-in";
@@ -44,8 +44,7 @@ async fn provider(api: &Api) -> Result<Arc<Provider>, ApiError> {
 /// What one of the provider's tokens grants, until it expires.
 pub(super) async fn find(api: &Api, token: &[u8]) -> Result<Option<Grant>, ApiError> {
     let Some(provider) = api.issued.provider().await? else { return Ok(None) };
-    let token = String::from_utf8_lossy(token).parse::<CoreIdToken>();
-    let token = token.map_err(|why| unknown(format!("the token cannot be read: {why}")))?;
+    let token = String::from_utf8_lossy(token);
     let claims = provider.claims(&token, |_: Option<&Nonce>| Ok(())).await?;
     let NewToken { name, scopes, tenant, .. } =
         provider.settings.grant(&claims).map_err(forbidden)?;

@@ -4,23 +4,27 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use convoy_service::ServiceError;
-use openidconnect::core::{
-    CoreAuthenticationFlow, CoreClient, CoreIdToken, CoreIdTokenVerifier, CoreProviderMetadata,
+use oauth2::basic::{
+    BasicErrorResponse, BasicRevocationErrorResponse, BasicTokenIntrospectionResponse,
+    BasicTokenType,
 };
+use oauth2::{
+    AuthorizationCode, ClientId, ClientSecret, CsrfToken, EndpointMaybeSet, EndpointNotSet,
+    EndpointSet, ExtraTokenFields, PkceCodeChallenge, PkceCodeVerifier, RedirectUrl,
+    RequestTokenError, Scope, StandardRevocableToken, StandardTokenResponse,
+};
+use openidconnect::core::CoreProviderMetadata;
 use openidconnect::reqwest::{self, Certificate, redirect};
 use openidconnect::{
-    AuthorizationCode, ClaimsVerificationError, ClientId, ClientSecret, CsrfToken,
-    EndpointMaybeSet, EndpointNotSet, EndpointSet, IssuerUrl, JsonWebTokenType, Nonce,
-    NonceVerifier, PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, RequestTokenError,
-    TokenResponse,
+    ClaimsVerificationError, IssuerUrl, Nonce, NonceVerifier, SignatureVerificationError,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::time::Instant;
 
+use super::jwt::Jwt;
 use super::settings::Settings;
 use crate::ApiError;
 use crate::access::unknown;
@@ -33,12 +37,24 @@ const FETCH_GAP_MIN: Duration = Duration::from_secs(5);
 /// How far the provider's clock may be ahead, since it dates `nbf` to the moment of issue.
 const CLOCK_SLACK_S: i64 = 60;
 
-type Client = CoreClient<
+/// The ID token as text, for [`Jwt`] to read.
+#[derive(Debug, Serialize, Deserialize)]
+struct IdTokenField {
+    id_token: Option<String>,
+}
+
+impl ExtraTokenFields for IdTokenField {}
+
+type Client = oauth2::Client<
+    BasicErrorResponse,
+    StandardTokenResponse<IdTokenField, BasicTokenType>,
+    BasicTokenIntrospectionResponse,
+    StandardRevocableToken,
+    BasicRevocationErrorResponse,
     EndpointSet,
     EndpointNotSet,
     EndpointNotSet,
     EndpointNotSet,
-    EndpointMaybeSet,
     EndpointMaybeSet,
 >;
 
@@ -48,8 +64,12 @@ pub(crate) struct Provider {
     http: reqwest::Client,
     /// Its endpoints and keys, which are kept while it is down, and when to look for new ones.
     known: Mutex<Option<(Arc<CoreProviderMetadata>, Instant)>>,
-    /// The end of the last fetch, and why it failed.
-    fetched: tokio::sync::Mutex<Option<(Instant, String)>>,
+    fetched: tokio::sync::Mutex<Option<Fetch>>,
+}
+
+struct Fetch {
+    ended: Instant,
+    outcome: Result<Arc<CoreProviderMetadata>, String>,
 }
 
 /// What a browser keeps while it is at the provider. So no node has to, and any can finish.
@@ -93,52 +113,60 @@ impl Provider {
         Ok(Arc::new(Self { settings, issuer, http, known, fetched }))
     }
 
+    /// What the provider says now, or said a moment ago.
     pub async fn fetch(&self) -> Result<Arc<CoreProviderMetadata>, ApiError> {
         let mut fetched = self.fetched.lock().await;
-        if fetched.as_ref().is_none_or(|(at, _)| at.elapsed() >= FETCH_GAP_MIN) {
+        if fetched.as_ref().is_none_or(|last| last.ended.elapsed() >= FETCH_GAP_MIN) {
             let found = CoreProviderMetadata::discover_async(self.issuer.clone(), &self.http).await;
-            let keep =
-                |it| *self.known.lock() = Some((Arc::new(it), Instant::now() + KEYS_FRESH_FOR));
-            let cause = found.map(keep).err().map(|it| causes(&it)).unwrap_or_default();
-            *fetched = Some((Instant::now(), cause));
+            let outcome = found.map(Arc::new).map_err(|it| causes(&it));
+            if let Ok(metadata) = &outcome {
+                *self.known.lock() = Some((metadata.clone(), Instant::now() + KEYS_FRESH_FOR));
+            }
+            *fetched = Some(Fetch { ended: Instant::now(), outcome });
         }
-        let known = self.known.lock().clone().map(|it| it.0);
-        known.ok_or_else(|| unavailable(fetched.as_ref().map_or("", |it| &it.1)))
+        let last = fetched.as_ref().expect("it was set above");
+        last.outcome.clone().map_err(|cause| unavailable(&cause))
     }
 
     /// Once they are due, one caller fetches them anew while the others go on with the old.
     async fn metadata(&self) -> Result<Arc<CoreProviderMetadata>, ApiError> {
+        let mut old = None;
         if let Some((known, due)) = &mut *self.known.lock() {
             if Instant::now() < *due {
                 return Ok(known.clone());
             }
             *due = Instant::now() + KEYS_FRESH_FOR;
+            old = Some(known.clone());
         }
-        self.fetch().await
+        self.fetch().await.or_else(|error| old.ok_or(error))
+    }
+
+    fn client_id(&self) -> ClientId {
+        ClientId::new(self.settings.client_id.clone())
     }
 
     async fn client(&self, redirect: RedirectUrl) -> Result<Client, ApiError> {
-        let (id, secret) = (self.settings.client_id.clone(), self.settings.client_secret.clone());
-        let metadata = Arc::unwrap_or_clone(self.metadata().await?);
-        let client = CoreClient::from_provider_metadata(
-            metadata,
-            ClientId::new(id),
-            secret.map(ClientSecret::new),
-        );
-        Ok(client.set_redirect_uri(redirect))
+        let metadata = self.metadata().await?;
+        let client = oauth2::Client::new(self.client_id())
+            .set_auth_uri(metadata.authorization_endpoint().clone())
+            .set_token_uri_option(metadata.token_endpoint().cloned())
+            .set_redirect_uri(redirect);
+        Ok(match self.settings.client_secret.clone() {
+            Some(secret) => client.set_client_secret(ClientSecret::new(secret)),
+            None => client,
+        })
     }
 
     /// Where to send a browser, for the authorization code flow with PKCE.
     pub async fn begin(&self, redirect: RedirectUrl) -> Result<(String, Attempt), ApiError> {
         let (challenge, verifier) = PkceCodeChallenge::new_random_sha256();
         let asked = self.settings.request.clone().unwrap_or(vec!["email".into(), "profile".into()]);
-        let (url, state, nonce) = (self.client(redirect.clone()).await?)
-            .authorize_url(
-                CoreAuthenticationFlow::AuthorizationCode,
-                CsrfToken::new_random,
-                Nonce::new_random,
-            )
-            .add_scopes(asked.into_iter().map(openidconnect::Scope::new))
+        let nonce = Nonce::new_random();
+        let (url, state) = (self.client(redirect.clone()).await?)
+            .authorize_url(CsrfToken::new_random)
+            .add_scope(Scope::new("openid".into()))
+            .add_scopes(asked.into_iter().map(Scope::new))
+            .add_extra_param("nonce", nonce.secret())
             .set_pkce_challenge(challenge)
             .url();
         Ok((url.into(), Attempt { redirect, state, nonce, verifier }))
@@ -164,37 +192,33 @@ impl Provider {
             }
             error => unavailable(&causes(&error)),
         })?;
-        let token = answer.id_token().ok_or_else(|| unavailable("it gave no ID token"))?;
-        self.claims(token, &attempt.nonce).await
+        let token = answer.extra_fields().id_token.as_ref();
+        self.claims(token.ok_or_else(|| unavailable("it gave no ID token"))?, &attempt.nonce).await
     }
 
     /// A token's claims, once its signature, issuer, audience, start and expiry have been checked.
     pub async fn claims(
         &self,
-        token: &CoreIdToken,
+        token: &str,
         nonce: impl NonceVerifier + Copy,
     ) -> Result<Value, ApiError> {
-        let check = |metadata: &CoreProviderMetadata| {
-            let (id, keys) =
-                (ClientId::new(self.settings.client_id.clone()), metadata.jwks().clone());
-            let types = ["JWT", "at+jwt"].map(|it| JsonWebTokenType::new(it.into()).normalize());
-            let verifier = CoreIdTokenVerifier::new_public_client(id, self.issuer.clone(), keys)
-                .set_allowed_algs(metadata.id_token_signing_alg_values_supported().clone())
-                .set_allowed_jose_types(types.into_iter().flatten())
-                .set_other_audience_verifier_fn(|_| true);
-            token.claims(&verifier, nonce).map(drop)
-        };
-        let outcome = match check(&*self.metadata().await?) {
-            // The provider may have a new key.
-            Err(ClaimsVerificationError::SignatureVerification(_)) => check(&*self.fetch().await?),
-            outcome => outcome,
-        };
+        let token =
+            Jwt::parse(token).map_err(|why| unknown(format!("the token cannot be read: {why}")))?;
+        let check =
+            |metadata: &CoreProviderMetadata| token.verify(metadata, self.client_id(), nonce);
+        let mut outcome = check(&*self.metadata().await?);
+        // The provider may have a new key.
+        if let Err(ClaimsVerificationError::SignatureVerification(fault)) = &outcome {
+            match self.fetch().await {
+                Ok(metadata) => outcome = check(&metadata),
+                Err(error) if *fault == SignatureVerificationError::NoMatchingKey => {
+                    return Err(error);
+                }
+                Err(_) => {}
+            }
+        }
         outcome.map_err(|why| unknown(format!("the token is refused: {}", causes(&why))))?;
-        // The library knows only the standard claims.
-        let payload =
-            token.to_string().split('.').nth(1).map(|it| BASE64_URL_SAFE_NO_PAD.decode(it));
-        let claims = payload.and_then(|it| serde_json::from_slice(&it.ok()?).ok());
-        let claims: Value = claims.ok_or_else(|| unknown("the token cannot be read"))?;
+        let claims = token.claims;
         let latest_s = (jiff::Timestamp::now().as_second() + CLOCK_SLACK_S) as f64;
         if claims.get("nbf").is_some_and(|it| it.as_f64().is_none_or(|start| start > latest_s)) {
             return Err(unknown("the token is refused: its nbf is not a time that has come"));
