@@ -8,12 +8,14 @@ use std::borrow::Cow;
 
 use clap::ValueEnum;
 use convoy_core::{Alarms, Fix, Millis, Vehicle, check_vehicle};
+use serde::de::IgnoredAny;
 
 use crate::body::Parsed;
 use crate::refusal::{Cause, Fault};
 use crate::row::{Field, Fields, InUtc, LengthUnit, Mapping, VAGUE, decimal, simplify};
 use crate::text::decoded;
-use crate::text::json::{self, Object, alarms_in, check_id, value_text};
+use crate::text::json::{self, Object, check_id, value_text};
+use crate::text::unread::alarms_in;
 use crate::{ReadOptions, SpeedUnit};
 
 /// What senders add to a request, and what is known to hold neither a position nor its time.
@@ -37,6 +39,11 @@ const ASIDES: [&str; 18] = [
     "driverUniqueId",
     "notificationToken",
 ];
+
+/// The most locations that are read of one request.
+const LOCATIONS_MAX: usize = 200_000;
+/// Each location is read with the whole query, so a query that is twice as long halves their number.
+const USUAL_QUERY_BYTES: usize = 8 << 10;
 
 /// What a request says about one vehicle.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,17 +79,38 @@ impl Report {
         Self::Refused { vehicle: None, reason }.losing(body)
     }
 
+    /// One refusal for many reports, whose alarms are then not stored.
+    pub fn in_place_of(reports: &[Self], reason: String) -> Self {
+        Self::refusal(None, reason, Self::alarms_of(reports))
+    }
+
+    fn refusal(vehicle: Option<Vehicle>, reason: String, lost: Alarms) -> Self {
+        match lost.is_empty() {
+            true => Self::Refused { vehicle, reason },
+            false => Self::Unplaced { vehicle, reason, fix: Err(lost) },
+        }
+    }
+
+    fn alarms_of(reports: &[Self]) -> Alarms {
+        reports.iter().map(Self::alarms).fold(Alarms::NONE, Alarms::union)
+    }
+
     pub fn is_unplaced(&self) -> bool {
         matches!(self, Self::Unplaced { .. })
     }
 
     /// Has a refusal tell of the alarms in a body that was not read.
     fn losing(self, body: &[u8]) -> Self {
-        match (self, alarms_in(body)) {
-            (Self::Refused { vehicle, reason }, lost) if !lost.is_empty() => {
-                Self::Unplaced { vehicle, reason, fix: Err(lost) }
-            }
-            (report, _) => report,
+        let Self::Refused { vehicle, reason } = self else { return self };
+        Self::refusal(vehicle, reason, alarms_in(body))
+    }
+
+    /// Those that it has, whether or not they can be stored.
+    fn alarms(&self) -> Alarms {
+        match self {
+            Self::Position { fix, .. } | Self::Unplaced { fix: Ok(fix), .. } => fix.alarms,
+            Self::Unplaced { fix: Err(lost), .. } => *lost,
+            Self::Heartbeat | Self::Refused { .. } => Alarms::NONE,
         }
     }
 
@@ -92,6 +120,19 @@ impl Report {
             _ => None,
         }
     }
+}
+
+/// Has the reports tell of every alarm in their body. One in a place that is not read belongs to the
+/// only refusal, or else is a further row.
+fn account_for(body: &[u8], mut reports: Vec<Report>) -> Vec<Report> {
+    let told = Report::alarms_of(&reports);
+    let untold = alarms_in(body).each().filter(|it| !told.contains(*it));
+    let Some(lost) = untold.reduce(Alarms::union) else { return reports };
+    if let [Report::Refused { vehicle, reason }] = &reports[..] {
+        return vec![Report::refusal(vehicle.clone(), reason.clone(), lost)];
+    }
+    reports.push(Report::refusal(None, "it is under a key that is not read".into(), lost));
+    reports
 }
 
 impl FromIterator<Report> for Parsed {
@@ -159,13 +200,13 @@ pub fn osmand(
     let body = decoded(body);
     let body = body.trim_ascii();
     if (is_json && !body.is_empty()) || body.starts_with(b"{") {
-        return osmand_json(query, &json::standard(body), now_ms, options);
+        return account_for(body, osmand_json(query, &json::standard(body), now_ms, options));
     }
     let mut request = Request::default();
     request.take_form(body);
     request.take_form(query.as_bytes());
     request.take_aliases(options);
-    vec![request.report(Some(now_ms), options)]
+    account_for(body, vec![request.report(Some(now_ms), options)])
 }
 
 fn osmand_json(query: &str, body: &[u8], now_ms: Millis, options: &ReadOptions) -> Vec<Report> {
@@ -176,17 +217,26 @@ fn osmand_json(query: &str, body: &[u8], now_ms: Millis, options: &ReadOptions) 
         Ok(root) => root,
         Err(fault) => {
             common.fault = Some(fault);
-            return vec![common.report(Some(now_ms), options).losing(body)];
+            return vec![common.report(Some(now_ms), options)];
         }
     };
     level.take_json(&root, &[(Field::Vehicle, "device_id"), (Field::Time, "timestamp")]);
-    level.take_others(&root, &["device_id", "location"]);
-    let location = level.take_once(&root, "location");
+    let is_plural = root.get("location").is_none()
+        && root.get("locations").is_some_and(|it| it.get().contains("\"coords\""));
+    let key = if is_plural { "locations" } else { "location" };
+    level.take_others(&root, &["device_id", key]);
+    let location = level.take_once(&root, key);
     if location.is_none() {
         level.take_json(&root, &[(Field::Speed, "speed"), (Field::Heading, "heading")]);
     }
     common.take_level(level, options);
     let has_vehicle = check_vehicle(common.id(options).0.as_bytes()).is_ok();
+    let count_max = LOCATIONS_MAX / query.len().div_ceil(USUAL_QUERY_BYTES).max(1);
+    let count = location.and_then(|it| serde_json::from_str::<Vec<IgnoredAny>>(it).ok());
+    if count.is_some_and(|it| it.len() > count_max) {
+        let reason = format!("a request may have {count_max} locations; send fewer");
+        return vec![Report::refusal(None, reason, common.alarms.union(alarms_in(body)))];
+    }
     // An app that syncs in batches sends an array of locations.
     let locations = location.filter(|_| has_vehicle).map_or(vec![], |location| {
         let batch = serde_json::from_str::<Vec<&serde_json::value::RawValue>>(location);
@@ -196,8 +246,7 @@ fn osmand_json(query: &str, body: &[u8], now_ms: Millis, options: &ReadOptions) 
         common.others.clear();
     }
     if locations.is_empty() {
-        let unread = location.unwrap_or_default().as_bytes();
-        return vec![common.report(Some(now_ms), options).losing(unread)];
+        return vec![common.report(Some(now_ms), options)];
     }
     let own_alarms = std::mem::take(&mut common.alarms);
     let report = |location: &str, alarms| {
@@ -219,7 +268,7 @@ fn osmand_json(query: &str, body: &[u8], now_ms: Millis, options: &ReadOptions) 
             Err(fault) => level.fault = Some(fault),
         }
         request.take_level(level, options);
-        request.report(Some(now_ms), options)
+        request.report(Some(now_ms), options).losing(location.as_bytes())
     };
     let mut reports = Vec::from_iter(locations.iter().map(|it| report(it, Alarms::NONE)));
     // The request's own alarms were raised once, so only its latest location has them.
@@ -264,7 +313,7 @@ pub fn traccar(body: &[u8], options: &ReadOptions) -> Vec<Report> {
     let sent_ms = sent.and_then(|it| options.parse_time(&value_text(it)).ok());
     let own = Ok(Fix::unplaced(sent_ms, request.alarms));
     let is_copy = |fix: &Fix| sent_ms > Some(fix.time_ms + FRESH_MS);
-    match request.report(None, options) {
+    let reports = match request.report(None, options) {
         Report::Position { vehicle, fix } if is_copy(&fix) => {
             let reason = "the position is older than the message's alarm".into();
             let alarm = Report::Unplaced { vehicle: Some(vehicle.clone()), reason, fix: own };
@@ -274,7 +323,8 @@ pub fn traccar(body: &[u8], options: &ReadOptions) -> Vec<Report> {
             vec![Report::Unplaced { vehicle, reason, fix: own }]
         }
         report => vec![report],
-    }
+    };
+    account_for(body, reports)
 }
 
 impl<'a> Request<'a> {

@@ -140,7 +140,7 @@ fn body_too_large() -> ApiError {
     ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message)
 }
 
-/// Reads a request. One that is too large is refused whole, unless it has alarms to keep or tell of.
+/// Reads a request. One that is too large is read all the same, and then all but its alarms is refused.
 fn within_limits(
     query: &str,
     body: &[u8],
@@ -153,15 +153,8 @@ fn within_limits(
     } else {
         return Ok(with_options(query, |it| read(body, it)));
     };
-    // Each location of a batch is read with the whole query.
-    let body_bytes_max = BODY_BYTES_MAX / query.len().div_ceil(QUERY_BYTES_MAX).max(1);
-    let (taken, unread) = body.split_at(if body.len() <= body_bytes_max { body.len() } else { 0 });
-    let reports = with_options(query, |it| read(taken, it)).into_iter();
-    let mut reports = Vec::from_iter(reports.map(|it| it.refuse(&excess.message)));
-    if !unread.is_empty() {
-        reports.push(Report::unread(unread, excess.message.clone()));
-        reports.retain(Report::is_unplaced);
-    }
+    let reports = with_options(query, |it| read(body, it)).into_iter();
+    let reports = Vec::from_iter(reports.map(|it| it.refuse(&excess.message)));
     if reports.iter().any(Report::is_unplaced) { Ok(reports) } else { Err(excess) }
 }
 
@@ -202,35 +195,66 @@ async fn answer(
     api: &Arc<Api>,
     tenant: Option<Tenant>,
     upload: Result<Upload, ApiError>,
-    read: impl FnOnce(&str, &[u8]) -> Result<Vec<Report>, ApiError> + Clone + Send + 'static,
+    read: impl FnOnce(&str, &[u8]) -> Result<Vec<Report>, ApiError> + Send + 'static,
 ) -> Response {
-    let saved = async {
-        let (upload, read) = (upload?, read.clone());
+    let received = async {
+        let upload = upload?;
         let media_type = upload.media_type.clone();
-        // One that is too large is still searched for alarms.
-        let body = upload.read(api, api.gateway.limits.body_bytes_max.max(BODY_BYTES_MAX)).await;
-        let body =
-            body.map_err(|it| if it.code == Code::TooLarge { body_too_large() } else { it })?;
-        let parse = move |body: &[u8]| read(&media_type, body).map(Parsed::from_iter);
-        save(api, body, PushBack::Always, parse).await
+        // One that is too large is still read for its alarms.
+        let bytes_max = api.gateway.limits.body_bytes_max.max(BODY_BYTES_MAX);
+        Ok::<_, ApiError>((media_type, upload.read(api, bytes_max).await?))
     };
-    match saved.await {
+    let (media_type, body) = match received.await {
+        Ok(received) => received,
+        Err(error) if error.code == Code::TooLarge => {
+            return refuse_unread(api, &body_too_large().message).into_response();
+        }
         Err(error) if is_final(error.status) => {
             let of_query = read("", b"").unwrap_or_default();
-            refuse(api, tenant, error, of_query).await.into_response()
+            return refuse_body(api, tenant, error, of_query).await.into_response();
+        }
+        Err(error) => return error.into_response(),
+    };
+    let rows_max = api.gateway.limits.body_rows_max;
+    let parse = move |body: &[u8]| {
+        let reports = read(&media_type, body)?;
+        if reports.len() <= rows_max {
+            return Ok(Parsed::from_iter(reports));
+        }
+        let reason = format!("a body may have {rows_max} rows; send fewer");
+        Ok(Parsed::from_iter([Report::in_place_of(&reports, reason)]))
+    };
+    match save(api, body, PushBack::Always, parse).await {
+        Err(error) if is_final(error.status) => {
+            api.gateway.unreadable_rows.inc();
+            only(Refusal::new(0, error.code, error.message)).into_response()
         }
         answer => answer.into_response(),
     }
 }
 
-/// Refuses a whole request for good, once the alarm that its query alone may have is stored.
-async fn refuse(
+fn only(refusal: Refusal) -> Json<IngestAnswer> {
+    Json(IngestAnswer { saved: 0, refused: vec![refusal] })
+}
+
+/// Refuses a body that nobody has looked into, and that may therefore have an alarm.
+fn refuse_unread(api: &Api, why: &str) -> Json<IngestAnswer> {
+    api.gateway.unreadable_rows.inc();
+    api.gateway.lost_alarms.inc();
+    only(Refusal::new(0, Code::AlarmLost, format!("any alarm in it is not stored, since {why}")))
+}
+
+/// Refuses a body that cannot be unpacked, once the alarm that its query alone may have is stored.
+async fn refuse_body(
     api: &Api,
     tenant: Option<Tenant>,
     error: ApiError,
     of_query: Vec<Report>,
 ) -> Result<Json<IngestAnswer>, ApiError> {
     let mut parsed = Parsed::from_iter(of_query.into_iter().map(|it| it.refuse(&error.message)));
+    if parsed.refused_alarms.is_empty() {
+        return Ok(refuse_unread(api, &error.message));
+    }
     if let Some(tenant) = tenant {
         parsed = tenant.claim(parsed);
     }
@@ -242,7 +266,7 @@ async fn refuse(
     api.gateway.lost_alarms.inc_by(rescue.lost() as u64);
     let mut refusal = Refusal::new(0, error.code, error.message);
     rescue.tell(&mut refusal);
-    Ok(Json(IngestAnswer { saved: 0, refused: vec![refusal] }))
+    Ok(only(refusal))
 }
 
 fn is_final(status: StatusCode) -> bool {

@@ -52,7 +52,7 @@ async fn a_request_that_is_not_http_is_told_why() {
     json(node.get("/healthz").header("long", "x".repeat(66_000)), 431).await;
 }
 
-/// N437
+/// N437, N479
 #[tokio::test]
 async fn the_alarm_of_a_request_that_is_too_large_is_stored_or_said_to_be_lost() {
     let node = Node::open().await;
@@ -70,6 +70,7 @@ async fn the_alarm_of_a_request_that_is_too_large_is_stored_or_said_to_be_lost()
     let location =
         |alarm| json!({"coords": {"latitude": 50, "longitude": 8}, "extras": {"alarm": alarm}});
     let batch = json!({"device_id": "a", "location": [location(""), location("sos")]}).to_string();
+    let many = json!({"device_id": "a", "location": vec![0; 200_001]}).to_string();
     let forwarded =
         json!({"device": {"uniqueId": "a"}, "position": {"attributes": {"alarm": "sos"}}});
     let (pressed, mut wrong) = ("/v1/osmand?id=a&lat=50&lon=8&alarm=sos", Vec::new());
@@ -81,11 +82,13 @@ async fn the_alarm_of_a_request_that_is_too_large_is_stored_or_said_to_be_lost()
             &format!("/v1/osmand?{long}"),
             batch.clone() + &blank[..600_000],
             "",
-            "0 kept, alarm_lost",
+            "1 kept, invalid invalid",
         ),
-        ("/v1/osmand", batch.clone() + &blank, "", "0 kept, alarm_lost"),
-        ("/v1/traccar", forwarded.to_string() + &blank, "", "0 kept, alarm_lost"),
-        (pressed, batch.clone() + &blank, "", "1 kept, invalid alarm_lost"),
+        ("/v1/osmand", batch.clone() + &blank, "", "1 kept, invalid invalid"),
+        ("/v1/traccar", forwarded.to_string() + &blank, "", "1 kept, invalid"),
+        ("/v1/osmand?id=other&alarm=sos", batch.clone() + &blank, "", "0 kept, invalid alarm_lost"),
+        ("/v1/osmand", "{}".into(), "gzip", "0 kept, alarm_lost"),
+        (pressed, many, "", "0 kept, alarm_lost"),
         (pressed, "{}".into(), "gzip", "1 kept, invalid"),
         (pressed, "{}".into(), "br", "1 kept, unsupported"),
         ("/v1/osmand", batch.replace("sos", "") + &blank, "", "0 kept, too_large"),
@@ -94,4 +97,41 @@ async fn the_alarm_of_a_request_that_is_too_large_is_stored_or_said_to_be_lost()
         wrong.extend((found != expected).then(|| format!("{path:.40}: {found}, not {expected}")));
     }
     assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[tokio::test]
+async fn a_body_that_is_too_large_to_read_stores_nothing_and_may_have_lost_an_alarm() {
+    let node = Node::open().await;
+    let mut packer = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    std::io::Write::write_all(&mut packer, &vec![b' '; 17 << 20]).unwrap();
+    let request = node.post("/v1/osmand?id=a&alarm=sos", "text/plain", packer.finish().unwrap());
+    let answer = json(request.header("content-encoding", "gzip"), 200).await;
+    assert_eq!(answer["refused"][0]["code"], "alarm_lost");
+    assert!(node.fake.script.lock().kept_alarms.is_empty());
+}
+
+#[tokio::test]
+async fn wherever_a_request_has_an_alarm_it_is_stored_or_said_to_be_lost() {
+    let node = Node::open().await;
+    let (sos, coords) = (json!({"alarm": "sos"}), json!({"latitude": 50, "longitude": 8}));
+    let (quiet, pressed) = (json!({"coords": coords}), json!({"coords": coords, "extras": sos}));
+    let row = |key: &str, value| json!({"vehicle": "a", "time": 1_780_300_800, "lat": 50, "lon": 8, key: value});
+    for (path, body, is_stored) in [
+        ("osmand", json!({"device_id": "a", "locations": [quiet, pressed]}), true),
+        ("osmand", json!({"device_id": "a", "points": [quiet, pressed]}), false),
+        ("osmand", json!({"device_id": "a", "location": quiet, "state": sos}), false),
+        ("osmand", json!({"device_id": "a", "location": [quiet, [pressed]]}), false),
+        ("osmand", json!({"device_id": "a", "event": sos}), false),
+        ("osmand", json!([{"device_id": "a", "location": pressed}]), false),
+        ("traccar", json!({"device": {"uniqueId": "a"}, "event": {"attributes": sos}}), false),
+        ("positions", row("attributes", sos.clone()), true),
+        ("positions", row("position", json!({"attributes": sos})), true),
+    ] {
+        let request = node.post(&format!("/v1/{path}"), "application/json", body.to_string());
+        let answer = json(request, 200).await.to_string();
+        let saved = std::mem::take(&mut node.fake.script.lock().saved);
+        let has_sos = saved.fixes.iter().any(|(_, fix)| !fix.alarms.is_empty());
+        let fate = (has_sos, answer.contains("alarm_lost"));
+        assert_eq!(fate, (is_stored, !is_stored), "{body}: {answer}");
+    }
 }

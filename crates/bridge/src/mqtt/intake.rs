@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use convoy_client::{Receipt, Rows, Sender};
+use convoy_formats::body::Parsed;
+use convoy_formats::trackers::Report;
 use rumqttc::v5::mqttbytes::v5::Publish;
 use tokio::sync::watch;
 
@@ -78,7 +80,10 @@ impl Intake {
     }
 
     pub fn refuse_unwanted(&mut self, message: &Publish) -> Serial {
-        self.recorder.add(&Line::unread((&message.topic, &message.payload), 0, None, UNWANTED));
+        let parsed = Parsed::from_iter([Report::unread(&message.payload, UNWANTED.into())]);
+        for line in Line::all_unread((&message.topic, &message.payload), &parsed) {
+            self.recorder.add(&line);
+        }
         self.count += 1;
         self.count
     }

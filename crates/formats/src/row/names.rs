@@ -209,6 +209,10 @@ impl Field {
 
     /// The rank of a name such as `position.valid`, by its last part.
     fn nested_rank(self, name: &str, options: &ReadOptions) -> Option<usize> {
+        if self == Self::Alarm {
+            let (_, last) = name.rsplit_once('.').filter(|it| may_hold_alarms(it.0, options))?;
+            return self.usual_rank(&simplify(last)).map(|it| NESTED + it);
+        }
         Self::OF_POSITION.contains(&self).then_some(())?;
         let (_, last) = name.rsplit_once('.').filter(|(parent, _)| is_position(parent, options))?;
         match (self, &*simplify(last)) {
@@ -251,16 +255,26 @@ fn is_position(path: &str, options: &ReadOptions) -> bool {
         || lat_parent.is_some_and(|(parent, _)| is_alike(parent, path))
 }
 
+/// Traccar has a position's alarm under `attributes`, its phone apps under `extras`, and GeoJSON under `properties`.
+fn may_hold_alarms(path: &str, options: &ReadOptions) -> bool {
+    let (parent, last) = path.rsplit_once('.').unzip();
+    let is_it = |known: &&str| known.eq_ignore_ascii_case(last.unwrap_or(path));
+    is_position(path, options)
+        || (["attributes", "extras", "properties"].iter().any(is_it)
+            && parent.is_none_or(|it| is_position(it, options)))
+}
+
 /// Whether the nested value at this path is read.
 pub(crate) fn is_wanted(path: &str, options: &ReadOptions) -> bool {
     flagged_names(options).any(|flag| is_alike(flag, path))
         || Field::OF_POSITION.iter().any(|field| field.nested_rank(path, options).is_some())
+        || Field::Alarm.nested_rank(path, options).is_some()
 }
 
 /// Whether any value inside the one at this path may be read.
 pub(crate) fn leads_to_wanted(path: &str, options: &ReadOptions) -> bool {
     let passes = |flag: &str| flag.match_indices('.').any(|(end, _)| is_alike(&flag[..end], path));
-    is_position(path, options) || flagged_names(options).any(passes)
+    may_hold_alarms(path, options) || flagged_names(options).any(passes)
 }
 
 impl fmt::Display for Field {

@@ -14,6 +14,7 @@ use serde_json::value::RawValue;
 
 use super::nested;
 use super::plain_json::PlainObjects;
+use super::unread::alarms_in;
 use super::{ROW_BYTES_MAX, after_marks, split_line};
 use crate::ReadOptions;
 use crate::refusal::{Cause, Fault};
@@ -324,20 +325,6 @@ impl<'a> Parser<'a> {
         *rows += 1;
         Ok(())
     }
-}
-
-/// Those that a text seems to name, which could not be read as a row.
-pub(crate) fn alarms_in(text: &[u8]) -> convoy_core::Alarms {
-    let is_key =
-        |it: &[u8]| it.eq_ignore_ascii_case(b"alarm") || it.eq_ignore_ascii_case(b"alarms");
-    let (mut parts, mut alarms) = (text.split(|it| *it == b'"'), convoy_core::Alarms::NONE);
-    while parts.any(is_key) {
-        let is_text = parts.next().is_some_and(|it| it.iter().all(|it| b": [\t".contains(it)));
-        if is_text && let Some(value) = parts.next() {
-            alarms = alarms.union(convoy_core::Alarms::named_in(value));
-        }
-    }
-    alarms
 }
 
 /// Refuses each of the objects on a line, or else the line.

@@ -8,6 +8,7 @@ mod nested;
 mod plain;
 mod plain_json;
 mod record;
+pub(crate) mod unread;
 
 use std::borrow::Cow;
 use std::io::Read;
