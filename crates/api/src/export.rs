@@ -211,11 +211,18 @@ pub async fn get(
     let start = Some((batches, 0, Lane::new(1), place));
     let rest = stream::try_unfold(start, move |state| async move {
         let Some((mut batches, rows, lane, place)) = state else { return Ok(None) };
-        let Some(batch) = batches.try_next().await? else {
+        let Some(mut batch) = batches.try_next().await? else {
             return Ok(Some((format.end(rows), None)));
         };
         let rows = rows + batch.fixes.len() as u64;
-        let bytes = lane.run(move || format.rows(&batch)).await;
+        let write = move || {
+            // Only `verify` needs to know how an alarm was sent.
+            if !(repeats && format == ExportFormat::Binary) {
+                batch.fixes.change_alarms(|_, _, fix| fix.alarms.bare());
+            }
+            format.rows(&batch)
+        };
+        let bytes = lane.run(write).await;
         convoy_service::Result::Ok(Some((bytes, Some((batches, rows, lane, place)))))
     });
     let chunks = stream::iter([Ok(format.start())])

@@ -1,11 +1,14 @@
 //! What a tracker reports beside a position, such as a pressed panic button.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::DeliveryId;
+
 /// Traccar's names, which most trackers' protocols are mapped to. A name's place is its bit in stored
-/// data, so new ones go at the end.
+/// data, and the bits above them are taken.
 const NAMES: [&str; 41] = [
     "other",
     "sos",
@@ -53,15 +56,45 @@ const NAMES: [&str; 41] = [
 const NO_ALARM: [&str; 6] = ["false", "no", "none", "null", "nan", "na"];
 
 /// A set of alarms, usually empty. As text, it is their names with `|` between.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+///
+/// Those of a row also say how it was sent: its [`DeliveryId`], and whether it [is old](Self::is_old).
+/// These lie in the bits above the names, so they cost a fix without alarms nothing, in memory or in
+/// any format. They are no part of the set, and no comparison sees them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Alarms(u64);
+
+const NAME_BITS: u64 = (1 << Alarms::BITS) - 1;
+const IS_OLD: u64 = 1 << Alarms::BITS;
+const DELIVERY_SHIFT: u32 = Alarms::BITS + 1;
+const _: () = assert!(DELIVERY_SHIFT + DeliveryId::BITS == u64::BITS);
+
+impl PartialEq for Alarms {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.bare().0 == other.bare().0
+    }
+}
+
+impl Eq for Alarms {}
+
+impl Ord for Alarms {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.bare().0.cmp(&other.bare().0)
+    }
+}
+
+impl PartialOrd for Alarms {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl Alarms {
     pub const NONE: Self = Self(0);
     /// Any alarm whose name is not known.
     pub const OTHER: Self = Self(1);
     pub const SOS: Self = Self(2);
-    /// How many bits may be set.
+    /// How many bits the names take.
     pub const BITS: u32 = NAMES.len() as u32;
 
     /// Reads names with `,`, `;` or `|` between. Only their letters and digits count, in either case.
@@ -92,7 +125,34 @@ impl Alarms {
 
     #[inline]
     pub fn from_bits(bits: u64) -> Option<Self> {
-        (bits >> Self::BITS == 0).then_some(Self(bits))
+        (bits == 0 || bits & NAME_BITS != 0).then_some(Self(bits))
+    }
+
+    /// Without what tells how their row was sent.
+    #[inline]
+    pub fn bare(self) -> Self {
+        Self(self.0 & NAME_BITS)
+    }
+
+    pub fn delivery(self) -> Option<DeliveryId> {
+        DeliveryId::from_number((self.0 >> DELIVERY_SHIFT) as u32)
+    }
+
+    /// Gives them an ID, unless they have one: whoever is nearer to the tracker sees more of its copies.
+    pub fn delivered_as(self, id: DeliveryId) -> Self {
+        match self.is_empty() || self.delivery().is_some() {
+            true => self,
+            false => Self(self.0 | u64::from(id.number()) << DELIVERY_SHIFT),
+        }
+    }
+
+    /// Whether their row is known to come from a backlog, and not from a clock that stands still.
+    pub fn is_old(self) -> bool {
+        self.0 & IS_OLD != 0
+    }
+
+    pub fn marked_old(self) -> Self {
+        if self.is_empty() { self } else { Self(self.0 | IS_OLD) }
     }
 
     #[inline]
@@ -110,10 +170,15 @@ impl Alarms {
     }
 
     pub fn union(self, other: Self) -> Self {
-        Self(self.0 | other.0)
+        Self(self.0 | other.0).bare()
     }
 
-    /// Each by itself.
+    /// The union, which still tells how these were sent.
+    pub fn with(self, further: Self) -> Self {
+        Self(self.0 | further.bare().0)
+    }
+
+    /// Each by itself, and [bare](Self::bare).
     pub fn each(self) -> impl Iterator<Item = Self> {
         (0..Self::BITS).map(|bit| Self(1 << bit)).filter(move |it| self.contains(*it))
     }
@@ -141,5 +206,17 @@ mod tests {
         assert_eq!(["", " ", "0.0", "None", "N/A", "-"].map(read), [""; 6]);
         let all = Alarms::from_bits((1 << Alarms::BITS) - 1).unwrap();
         assert_eq!(Alarms::parse(all.to_string().as_bytes()), all);
+    }
+
+    #[test]
+    fn how_alarms_were_sent_is_stored_with_them_and_is_no_part_of_the_set() {
+        let [first, second] = [0, 1].map(|number| DeliveryId::new(b"source", number));
+        let sent = Alarms::SOS.delivered_as(first).marked_old().delivered_as(second);
+        let stored = Alarms::from_bits(sent.bits()).unwrap();
+        assert_eq!((stored.delivery(), stored.is_old()), (Some(first), true));
+        assert!(stored == Alarms::SOS && Alarms::SOS.contains(stored));
+        assert_eq!((stored.to_string().as_str(), stored.each().count()), ("sos", 1));
+        assert!(Alarms::NONE.delivered_as(first).marked_old().is_empty());
+        assert_eq!(Alarms::from_bits(sent.bits() ^ Alarms::SOS.bits()), None);
     }
 }

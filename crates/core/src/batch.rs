@@ -20,6 +20,7 @@ pub struct FixBatch {
     bytes: Vec<u8>,
     len: usize,
     span_ms: Option<(Millis, Millis)>,
+    has_alarms: bool,
 }
 
 /// Fixes with the time at which each was received.
@@ -63,12 +64,32 @@ impl FixBatch {
 
     pub fn clear(&mut self) {
         self.bytes.clear();
-        (self.len, self.span_ms) = (0, None);
+        (self.len, self.span_ms, self.has_alarms) = (0, None, false);
     }
 
     /// The earliest and the latest time of its fixes.
     pub fn span_ms(&self) -> Option<(Millis, Millis)> {
         self.span_ms
+    }
+
+    pub fn has_alarms(&self) -> bool {
+        self.has_alarms
+    }
+
+    /// Gives each row that has alarms those that `change` makes of its place, vehicle and fix.
+    pub fn change_alarms(&mut self, mut change: impl FnMut(usize, &[u8], &Fix) -> Alarms) {
+        let mut end = 0;
+        for place in 0..if self.has_alarms { self.len } else { 0 } {
+            let mut rest = &self.bytes[end..];
+            let (vehicle, fix) = Self::read_row(&mut rest).expect("it has so many rows");
+            end = self.bytes.len() - rest.len();
+            if !fix.alarms.is_empty() {
+                let changed = change(place, vehicle, &fix);
+                assert!(!changed.is_empty(), "a row keeps its length");
+                let bytes = changed.bits().to_le_bytes();
+                self.bytes[end - bytes.len()..end].copy_from_slice(&bytes);
+            }
+        }
     }
 
     #[inline]
@@ -113,12 +134,14 @@ impl FixBatch {
         }
         if !fix.alarms.is_empty() {
             self.bytes.extend_from_slice(&fix.alarms.bits().to_le_bytes());
+            self.has_alarms = true;
         }
         self.count(1, (fix.time_ms, fix.time_ms));
     }
 
     pub fn append(&mut self, other: &Self) {
         self.bytes.extend_from_slice(&other.bytes);
+        self.has_alarms |= other.has_alarms;
         other.span_ms.inspect(|&span_ms| self.count(other.len, span_ms));
     }
 
@@ -154,6 +177,7 @@ impl FixBatch {
             }
             part.bytes.truncate(end);
             part.count(1, (fix.time_ms, fix.time_ms));
+            part.has_alarms |= !fix.alarms.is_empty();
             row = rest;
         }
     }
@@ -178,6 +202,7 @@ impl FixBatch {
                 .and(fix.check_any())
                 .map_err(|why| BatchError::Invalid(len, why))?;
             batch.count(1, (fix.time_ms, fix.time_ms));
+            batch.has_alarms |= !fix.alarms.is_empty();
         }
         Ok(Self { bytes, ..batch })
     }

@@ -5,6 +5,7 @@
 mod alarm;
 pub mod arrivals;
 mod batch;
+mod delivery;
 mod event;
 pub mod evidence;
 mod fix;
@@ -23,6 +24,7 @@ mod trip_event;
 
 pub use alarm::Alarms;
 pub use batch::{BatchError, FixBatch, ReceivedBatch};
+pub use delivery::DeliveryId;
 pub use event::{
     Ending, Event, EventType, GroupChange, GroupEvent, GroupId, Kind, SliceEvents, Warning,
 };

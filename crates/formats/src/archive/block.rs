@@ -10,7 +10,7 @@ use convoy_core::{Alarms, Millis, VEHICLE_BYTES_MAX, check_vehicle};
 
 use super::entropy::{self, Reader};
 use super::track::{
-    ALARMS_SHIFT, Predictor, QUANTITIES, Row, STAGES, Units, Values, WITHOUT_MOTION,
+    ALARMS_SHIFT, Predictor, QUANTITIES, Row, SENDING_SHIFT, STAGES, Units, Values, WITHOUT_MOTION,
 };
 use super::{MAGIC, Tracks, VERSION};
 
@@ -89,10 +89,11 @@ impl BlockEncoder {
     /// Takes the alarms off the rows. Returns the steps from one such row to the next, and the alarms.
     fn take_alarms(&mut self) -> [Vec<i64>; 2] {
         let (mut steps, mut alarms, mut before) = (Vec::new(), Vec::new(), 0);
-        for (place, [.., heading]) in (0..).zip(&mut self.rows) {
+        for (place, [.., speed, heading]) in (0..).zip(&mut self.rows) {
             if *heading >> ALARMS_SHIFT != 0 {
                 steps.push(place - std::mem::replace(&mut before, place));
-                alarms.push(*heading >> ALARMS_SHIFT);
+                alarms.push(*heading >> ALARMS_SHIFT | (*speed >> SENDING_SHIFT) << Alarms::BITS);
+                *speed &= (1 << SENDING_SHIFT) - 1;
                 *heading &= (1 << ALARMS_SHIFT) - 1;
             }
         }

@@ -22,6 +22,8 @@ pub(super) struct Row {
 /// Until a block is ended, a row's alarms lie above its heading, and so are sorted with it.
 pub(super) const ALARMS_SHIFT: u32 = 16;
 const _: () = assert!(ALARMS_SHIFT + Alarms::BITS < i64::BITS);
+/// The bits that tell how they were sent do not fit there, and lie above its speed.
+pub(super) const SENDING_SHIFT: u32 = 32;
 
 impl Row {
     #[inline]
@@ -48,9 +50,10 @@ impl Row {
     #[inline]
     pub fn values(&self) -> Values {
         let Self { time_ms, received_ms, point, speed, heading, alarms } = *self;
-        let heading = i64::from(heading) | (alarms.bits() as i64) << ALARMS_SHIFT;
+        let heading = i64::from(heading) | (alarms.bare().bits() as i64) << ALARMS_SHIFT;
+        let speed = i64::from(speed) | ((alarms.bits() >> Alarms::BITS) as i64) << SENDING_SHIFT;
         let delay_ms = received_ms.wrapping_sub(time_ms);
-        [time_ms, delay_ms, point.lat_e7.into(), point.lon_e7.into(), speed.into(), heading]
+        [time_ms, delay_ms, point.lat_e7.into(), point.lon_e7.into(), speed, heading]
     }
 }
 

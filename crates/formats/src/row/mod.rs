@@ -4,6 +4,7 @@ mod accuracy;
 pub(crate) mod decimal;
 mod key_use;
 mod names;
+pub(crate) mod sending;
 mod stranded;
 pub(crate) mod time;
 
@@ -175,7 +176,7 @@ impl<'a> Fields<'a> {
     }
 
     pub fn alarms(&self) -> Alarms {
-        self.get(Field::Alarm).map_or(Alarms::NONE, alarms).union(self.further_alarms)
+        self.get(Field::Alarm).map_or(Alarms::NONE, alarms).with(self.further_alarms)
     }
 
     pub fn fix_time(&self, options: &ReadOptions) -> Result<Millis, Fault> {
@@ -244,7 +245,7 @@ pub(crate) fn is_nothing(text: &[u8]) -> bool {
 pub(crate) fn alarms(text: &[u8]) -> Alarms {
     match text.contains(&b'{').then(|| serde_json::from_slice(text)) {
         Some(Ok(value)) => alarms_of_json(&value),
-        _ => alarms_of_list(text),
+        _ => sending::read_sending(text, alarms_of_list),
     }
 }
 

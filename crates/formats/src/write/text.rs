@@ -4,6 +4,7 @@
 use convoy_core::{Fix, Millis, ReceivedBatch};
 
 use super::Columns;
+use crate::row::sending::write_sending;
 use crate::row::time::MILLISECONDS_FROM;
 use crate::row::{is_nothing, is_rounded_id};
 use crate::text::after_marks;
@@ -70,6 +71,7 @@ pub(crate) fn row(
         key(r#","alarm":""#, out);
         if !fix.alarms.is_empty() {
             out.extend_from_slice(fix.alarms.to_string().as_bytes());
+            write_sending(fix.alarms, out);
         }
         out.extend((!csv).then_some(b'"'));
     }

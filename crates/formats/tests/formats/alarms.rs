@@ -393,5 +393,37 @@ fn the_alarm_of_a_request_that_cannot_be_read_is_kept_or_said_to_be_lost() {
     assert_eq!(of_osmand("", r#"{"location":{"extras":{"alarm":"sos"}}}"#), ["lost sos"]);
     assert_eq!(of_osmand("id=a&lat=1&lon=2", "{broken"), ["-"]);
     let reports = trackers::traccar(cut.as_bytes(), &ReadOptions::default());
-    assert!(matches!(reports[..], [Report::Unplaced { fix: Err(Alarms::SOS), .. }]));
+    assert!(
+        matches!(reports[..], [Report::Unplaced { fix: Err(lost), .. }] if lost == Alarms::SOS)
+    );
+}
+
+#[test]
+fn how_an_alarm_was_sent_survives_every_body_and_the_archive() {
+    use convoy_core::{Alarms, DeliveryId, Fix, FixBatch, Point};
+    use convoy_formats::{archive, body};
+    let last = DeliveryId::from_number((1 << 22) - 1).unwrap();
+    let sent = [
+        Alarms::SOS.delivered_as(DeliveryId::new(b"topic", 7)),
+        Alarms::parse(b"other,oilLeak").delivered_as(last).marked_old(),
+        Alarms::SOS.marked_old(),
+        Alarms::NONE,
+    ];
+    let (mut fixes, mut track) = (FixBatch::default(), Vec::new());
+    for (time_ms, alarms) in (1_780_300_800_000..).zip(sent) {
+        let plain = Fix::new(time_ms, Point::from_degrees(50.0, 8.0));
+        let fix = Fix { alarms, speed_cms: Some(u16::MAX), ..plain };
+        fixes.push(b"a", &fix).unwrap();
+        track.push((fix, time_ms));
+    }
+    fixes.push_any(b"a", &Fix::unplaced(None, sent[0])).unwrap();
+    let bits = |fix: Fix| fix.alarms.bits();
+    let expected = Vec::from_iter(fixes.iter().map(|it| bits(it.1)));
+    for format in body::BodyFormat::ALL {
+        let read = body::parse(format, &body::encode(format, &fixes), &Default::default()).unwrap();
+        assert_eq!(Vec::from_iter(read.to_send().map(|it| bits(it.1))), expected, "{format:?}");
+    }
+    let filed = archive::decode(&archive::encode([(&b"a"[..], &track[..])].into_iter())).unwrap();
+    assert_eq!(Vec::from_iter(filed.iter().map(|it| (it.1, it.2))), track);
+    assert_eq!(Vec::from_iter(filed.iter().map(|it| bits(it.1))), expected[..sent.len()]);
 }
