@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use convoy_core::time::rfc3339;
 use convoy_core::{EventType, Settings, Slice};
-use convoy_service::wire::{Cursor, Progress};
+use convoy_service::wire::{Cursor, Progress, WAY_ON};
 use convoy_service::{Result, ServiceError};
 
 use super::body::Run;
 use super::rendered::{Framing, Name, Rendered};
 use super::selection::Selection;
-use super::source::{Fetch, Page, Source};
+use super::source::{Fetch, Form, Page, Source};
 use crate::{Stopping, Tenant};
 
 pub struct Filter {
@@ -105,19 +105,27 @@ impl Reader {
     fn require_same_numbering(&self, page: &Page) -> Result<()> {
         let Some(Cursor { slice, index: Some(index) }) = self.cursor else { return Ok(()) };
         let found = page.slices.first().filter(|it| it.slice == slice);
-        if found.is_none_or(|it| it.first_index <= index) {
+        if self.is_in_remains() || found.is_none_or(|it| it.first_index <= index) {
             return Ok(());
         }
         Err(ServiceError::Rejected(format!(
-            "this cursor is void, since its slice has lost events; read on after slice {}",
+            "this cursor is void, since its slice has lost events{WAY_ON}{}",
             slice - 1
         )))
     }
 
+    fn is_in_remains(&self) -> bool {
+        self.cursor.is_some_and(Cursor::is_in_remains)
+    }
+
+    fn form(&self, is_remains: bool) -> Form {
+        Form { framing: self.framing, selection: self.selection, is_remains }
+    }
+
     async fn next_page(&self, wait: Duration) -> Result<Page> {
         let after = self.cursor.map(Cursor::through);
-        let fetch =
-            |waits| self.source.page(Fetch { after, form: (self.framing, self.selection), waits });
+        let form = self.form(self.is_in_remains());
+        let fetch = |waits| self.source.page(Fetch { after, form, waits });
         let news = async {
             loop {
                 let page = fetch(true).await?;
@@ -162,7 +170,8 @@ impl Reader {
             bytes: slice.offsets[start] + comma..slice.offsets[end],
             length: length - comma,
         });
-        let index = (end < count).then_some(slice.indexes[end - 1]);
+        // A cursor without an index would be refused again at the next lost slice.
+        let index = (end < count || self.is_in_remains()).then_some(slice.indexes[end - 1]);
         (*room == 0).then_some(Cursor { slice: slice.slice, index })
     }
 
@@ -173,11 +182,13 @@ impl Reader {
 
     /// The next bytes of the last step's events.
     pub async fn next_run(&mut self) -> Result<Option<Run>> {
+        let form = self.form(false);
         let Some(span) = self.unsent.front_mut() else { return Ok(None) };
         let rendered = match &mut span.rendered {
             Some(rendered) => rendered,
             none => {
-                let slice = self.source.slice(span.slice, (self.framing, self.selection)).await?;
+                let is_remains = span.first_index == Cursor::REMAINS_INDEX;
+                let slice = self.source.slice(span.slice, Form { is_remains, ..form }).await?;
                 if slice.first_index != span.first_index {
                     return Err(ServiceError::Unavailable("the slice has just lost events".into()));
                 }

@@ -14,8 +14,8 @@ use convoy_service::wire::Cursor;
 use convoy_triage::Entry;
 
 use super::body::{Run, SharedFrame};
-use super::selection::Selection;
 use super::shares::Lines;
+use super::source::Form;
 
 /// A block is the unit of compression. Each is an allocation of its own, so a connection that is
 /// stuck in one keeps no more of the slice.
@@ -100,7 +100,7 @@ impl Rendered {
         events: &SliceEvents,
         entries: &[Entry],
         first_index: u32,
-        (framing, selection): (Framing, Selection),
+        Form { framing, selection, .. }: Form,
     ) -> Self {
         let first = first_index as usize;
         let lines = convoy_triage::lines(settings, entries, first + events.events.len());

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use convoy_core::{Roster, Slice, SliceEvents};
-use convoy_service::wire::Losses;
-use convoy_service::{Result, Service, ServiceError};
+use convoy_service::wire::{Cursor, Losses, WAY_ON};
+use convoy_service::{FeedPage, Result, Service, ServiceError};
 use convoy_triage::{Entry, Visit};
 use futures::FutureExt;
 use futures::future::{BoxFuture, WeakShared};
@@ -41,7 +41,19 @@ const BACKLOG_FETCHES_MAX: usize = 4;
 const BACKLOG_AGES: [i64; 3] = [10, 150, 6 * 24 * 60];
 
 /// All that tells two renderings of a slice apart.
-pub type Form = (Framing, Selection);
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Form {
+    pub framing: Framing,
+    pub selection: Selection,
+    /// See [`Cursor::REMAINS_INDEX`].
+    pub is_remains: bool,
+}
+
+impl Form {
+    fn first_index(self, losses: &Losses, slice: Slice) -> u32 {
+        if self.is_remains { Cursor::REMAINS_INDEX } else { losses.first_index(slice) }
+    }
+}
 
 /// A rendered [`convoy_service::FeedPage`].
 #[derive(Clone)]
@@ -71,7 +83,7 @@ pub struct Notes {
 pub struct Triaged {
     pub slices: BTreeMap<Slice, Notes>,
     pub through: Slice,
-    /// If the notes of these slices are in a lost file, the refusal for a reader that needs them.
+    /// If the notes of these slices are in a lost file, what to tell a reader that needs them.
     pub loss: Option<String>,
 }
 
@@ -81,6 +93,12 @@ pub trait TriageFeed: Send + Sync {
 
     /// [`Service::groups`], made from earlier ones if their file is lost. `NotFound` if they cannot be.
     fn groups(&self, slice: Slice) -> BoxFuture<'_, Result<Arc<Roster>>>;
+
+    /// As [`Self::groups`], but those that cannot be made are guessed from the groups on both sides of the loss.
+    fn likely_groups(&self, slice: Slice) -> BoxFuture<'_, Result<Arc<Roster>>>;
+
+    /// [`Service::feed`] in a lost file, with events that lead from the groups before it to those after it.
+    fn bridge_loss(&self, after: Slice) -> BoxFuture<'_, Result<FeedPage>>;
 
     /// The entries after a slice, as far towards another as triage has come. It waits briefly for the first.
     fn page(&self, after: Slice, through: Slice) -> BoxFuture<'_, Result<Triaged>>;
@@ -150,7 +168,10 @@ impl Source {
             fetch.after.into_iter().flat_map(|after| after + 1..).take(PAGE_SLICES_MAX);
         let slices: Vec<_> =
             next_slices.map_while(|slice| self.cached(slice, fetch.form)).collect();
-        if let Some(through) = slices.last().map(|last| last.slice) {
+        // The cache does not know where remains end, and a reader that leaves them early is refused again.
+        if let Some(through) =
+            slices.last().map(|last| last.slice).filter(|_| !fetch.form.is_remains)
+        {
             let losses = self.cache.lock().losses.clone();
             return Ok(Page { slices, through, published: self.published().await?, losses });
         }
@@ -193,31 +214,34 @@ impl Source {
             return Err(ServiceError::Overloaded("too much history is being read".into()));
         }
         let wait = if waits && !behind { SERVICE_WAIT } else { Duration::ZERO };
-        let page = self.service.feed(after, wait).await?;
+        let (page, mut is_lost) = self.detected(after, wait, form).await?;
         self.note_published(page.published);
         self.cache.lock().learn(&page.losses);
         let (mut entries, mut through) = (BTreeMap::new(), page.through);
         let for_visits = self.dealing.as_ref().and_then(|it| it.triage_for(&page.slices));
         if let Some(triage) = self.triage.as_ref().or(for_visits).filter(|_| after < Some(through))
         {
-            let after = match after {
-                Some(after) => after,
-                None => self.service.status().await?.retained_from - 1,
-            };
+            let after = self.or_oldest(after).await?;
             let (began, mut triaged) = (Instant::now(), triage.page(after, through).await?);
             while self.triage.is_none() && triaged.through <= after && began.elapsed() < VISITS_WAIT
             {
                 triaged = triage.page(after, through).await?;
             }
             (entries, through) = (triaged.slices, triaged.through);
-            if let Some(refusal) = triaged.loss
-                && !self.dealing.as_ref().is_some_and(|it| it.steps_over(after + 1..=through))
-            {
-                return Err(ServiceError::Rejected(refusal));
+            if let Some(loss) = triaged.loss {
+                let steps_over = |it: &Dealing| it.steps_over(after + 1..=through);
+                if !self.dealing.as_ref().is_some_and(steps_over) && !form.is_remains {
+                    return Err(refusal(&loss, after));
+                }
+                is_lost = true;
             }
             if self.triage.is_none() {
                 entries.values_mut().for_each(|it| it.entries.clear());
             }
+        }
+        if let Some(after) = after.filter(|_| form.is_remains && !is_lost) {
+            // The file has been put back. Only the slice that the reader is in keeps its numbering.
+            through = through.min(after + 1);
         }
         let mut all = BTreeMap::from_iter(page.slices.into_iter().map(|it| (it.slice, it)));
         for &slice in entries.keys() {
@@ -236,12 +260,39 @@ impl Source {
         let mut slices = Vec::with_capacity(all.len());
         for (slice, events) in all {
             let entries = entries.remove(&slice).unwrap_or_default().entries;
-            let first_index = page.losses.first_index(slice);
+            let first_index = form.first_index(&page.losses, slice);
             slices.push(
                 self.render(events, entries, first_index, form, slice == page.published).await?,
             );
         }
         Ok(Page { slices, through, published: page.published, losses: page.losses })
+    }
+
+    /// The slice that a reader's first one follows.
+    async fn or_oldest(&self, after: Option<Slice>) -> Result<Slice> {
+        match after {
+            Some(after) => Ok(after.max(self.service.charter()?.first_slice - 1)),
+            None => Ok(self.service.status().await?.retained_from - 1),
+        }
+    }
+
+    /// The next events of detection, and whether they only bridge a lost file.
+    async fn detected(
+        &self,
+        after: Option<Slice>,
+        wait: Duration,
+        form: Form,
+    ) -> Result<(FeedPage, bool)> {
+        match (self.service.feed(after, wait).await, &self.triage) {
+            (Err(ServiceError::Rejected(loss)), Some(triage)) => {
+                let after = self.or_oldest(after).await?;
+                if !form.is_remains {
+                    return Err(refusal(&loss, after));
+                }
+                Ok((triage.bridge_loss(after).await?, true))
+            }
+            (page, _) => Ok((page?, false)),
+        }
     }
 
     /// Fills a page with the tenants' shares. An event does not list all its members, so this needs rosters.
@@ -260,7 +311,10 @@ impl Source {
         let (charter, secret) = (self.service.charter()?, dealing.secret(&*self.service).await?);
         // A roster that was carried from before a loss has groups that a stored one lacks.
         let is_past_losses = |after: &Slice| page.losses.restarts.last() <= Some(after);
-        let mut known = after.filter(is_past_losses).and_then(|after| dealing.take_roster(after));
+        let mut known = match after.zip(self.triage.as_ref()).filter(|_| form.is_remains) {
+            Some((after, triage)) => Some(triage.likely_groups(after).await?),
+            None => after.filter(is_past_losses).and_then(|after| dealing.take_roster(after)),
+        };
         for (slice, events) in all {
             let mut roster = match known.take() {
                 Some(roster) => roster,
@@ -269,8 +323,10 @@ impl Source {
             };
             let (settings, secret) = (charter.settings, secret.clone());
             let entries = entries.remove(&slice).unwrap_or_default();
-            let (first_index, lost) =
-                (page.losses.first_index(slice), self.lost_groups(&page.losses, slice).await?);
+            let (first_index, lost) = (
+                form.first_index(&page.losses, slice),
+                self.lost_groups(&page.losses, slice).await?,
+            );
             let job = move || {
                 let events = with_lost_ends(events, lost, Arc::make_mut(&mut roster));
                 let shares = Dealer::deal(
@@ -279,7 +335,7 @@ impl Source {
                     &entries,
                     Arc::make_mut(&mut roster),
                 );
-                (Arc::new(Rendered::of_shares((slice, first_index), form.0, shares)), roster)
+                (Arc::new(Rendered::of_shares((slice, first_index), form.framing, shares)), roster)
             };
             let lane = if slice == page.published { &self.head_lane } else { &self.backlog_lane };
             let (rendered, roster) = lane.run(job).await;
@@ -287,7 +343,7 @@ impl Source {
             page.slices.push(rendered);
             known = Some(roster);
         }
-        if let Some(roster) = known.filter(|_| after <= Some(page.through)) {
+        if let Some(roster) = known.filter(|_| after <= Some(page.through) && !form.is_remains) {
             dealing.keep_roster(page.through, roster);
         }
         Ok(page)
@@ -330,6 +386,12 @@ impl Source {
         cache.trim();
         cache.slices.peek(&(slice, form)).map(|(rendered, _)| rendered.clone())
     }
+}
+
+/// Detection and triage keep files of their own, so a reader of both must not skip the slices of a lost one.
+fn refusal(loss: &str, after: Slice) -> ServiceError {
+    let cause = loss.rsplit_once(WAY_ON).map_or(loss, |(cause, _)| cause);
+    ServiceError::Rejected(format!("{cause}{WAY_ON}{}", Cursor::before_remains(after + 1)))
 }
 
 /// Adds the ends of lost groups to a slice, and those groups to the roster of the slice before.

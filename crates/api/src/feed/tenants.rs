@@ -15,7 +15,7 @@ use super::rendered::{Class, Framing};
 use super::restart;
 use super::selection::Selection;
 use super::shares::Dealer;
-use super::source::{Fetch, Notes, Source, TriageFeed};
+use super::source::{Fetch, Form, Notes, Source, TriageFeed};
 use crate::{Aliases, Limits, Tenant};
 
 /// One for the head of the feed, and others for readers of history.
@@ -127,7 +127,11 @@ impl TenantFeed {
     pub async fn page(&self, tenant: &Tenant, after: Cursor) -> Result<TenantPage> {
         let fetch = Fetch {
             after: Some(after.through()),
-            form: (Framing::Array, Selection::ALL),
+            form: Form {
+                framing: Framing::Array,
+                selection: Selection::ALL,
+                is_remains: after.is_in_remains(),
+            },
             waits: true,
         };
         let (page, mut events) = (self.0.page(fetch).await?, Vec::new());
@@ -151,8 +155,13 @@ impl TenantFeed {
             events
                 .insert(place, TenantEvent { cursor, json, kind: None, was: None, is_last: false });
         }
-        let lost_slices = page.losses.count_among(slices.clone())
-            + self.0.dealing.as_ref().map_or(0, |it| it.lost_among(slices));
+        let lost_slices = match after.is_in_remains() {
+            true => page.through - after.through(),
+            false => {
+                page.losses.count_among(slices.clone())
+                    + self.0.dealing.as_ref().map_or(0, |it| it.lost_among(slices))
+            }
+        };
         Ok(TenantPage { events, through: page.through, lost_slices })
     }
 }

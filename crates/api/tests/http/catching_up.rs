@@ -10,6 +10,7 @@ use convoy_core::{
     Ending, Event, Fix, GroupChange, GroupEvent, Kind, Point, Settings, Slice, TripEvent,
     TripEventType, Warning,
 };
+use convoy_service::wire::Cursor;
 use convoy_service::{SECOND_VERSION, Service, VersionChange};
 use parking_lot::Mutex;
 use reqwest::Method;
@@ -914,8 +915,10 @@ async fn a_lost_file_of_assessments_is_counted_by_endpoints_and_its_refusal_name
         let after = |slice| node.get(&format!("/v1/alerts?triage=true&after={slice}"));
         let way_on = FIRST + if is_last_file { 12 } else { 13 };
         let refusal = json(after(FIRST + 8), 409).await.to_string();
-        assert!(refusal.contains(&format!("read on after slice {way_on}")), "{refusal}");
+        let remains = Cursor::before_remains(FIRST + 9);
+        assert!(refusal.contains(&format!("read on after slice {remains}")), "{refusal}");
         node.step(Vec::new()).await;
+        json(node.get(&format!("/v1/alerts?triage=true&after={remains}")), 200).await;
         json(after(way_on), 200).await;
     }
 }

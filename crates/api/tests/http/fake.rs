@@ -63,6 +63,8 @@ pub struct Script {
     pub stored_assessments: (u64, Slice),
     /// The slices whose groups need a lost file.
     pub lost_groups: std::ops::Range<Slice>,
+    /// The slices in a lost file of events.
+    pub lost_events: std::ops::Range<Slice>,
     pub refuses_appends: bool,
     pub appends_refused: usize,
     /// The next append is committed, but not answered while `is_holding_answer` stays set.
@@ -116,7 +118,11 @@ pub struct Node {
 
 impl Node {
     pub async fn open() -> Self {
-        Self::start(ApiConfig::new("node-0".into(), Access::Loopback), None).await
+        Self::start(Self::open_config(), None).await
+    }
+
+    pub fn open_config() -> ApiConfig {
+        ApiConfig::new("node-0".into(), Access::Loopback)
     }
 
     pub async fn start(config: ApiConfig, tls: Option<Arc<rustls::ServerConfig>>) -> Self {
@@ -295,8 +301,14 @@ impl Service for Fake {
         let mut news = self.published.subscribe();
         _ = tokio::time::timeout(wait, news.wait_for(|&slice| slice > after)).await;
         let published = *news.borrow() - self.script.lock().feed_lag;
-        let through = published.min(after.max(oldest - 1) + 3);
+        let mut through = published.min(after.max(oldest - 1) + 3);
         let script = self.script.lock();
+        if script.lost_events.contains(&(after + 1)) {
+            let last = script.lost_events.end - 1;
+            return Err(ServiceError::Rejected(format!("it is lost; read on after slice {last}")));
+        } else if script.lost_events.start > after {
+            through = through.min(script.lost_events.start - 1);
+        }
         let slices = script.slices.range(after + 1..).take_while(|(slice, _)| **slice <= through);
         Ok(FeedPage {
             slices: slices.map(|(_, it)| it.clone()).collect(),

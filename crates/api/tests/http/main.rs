@@ -10,6 +10,7 @@ mod feed;
 mod ingest;
 mod own_clock;
 mod reading;
+mod remains;
 mod sign_in;
 mod stream;
 mod tenant_feeds;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use convoy_client::{AlertPage, AlertQuery, Client, ClientError, Start};
-use convoy_service::wire::Cursor;
+use convoy_service::wire::{Cursor, WAY_ON};
 use krafka::Record;
 use krafka::consumer::{OffsetAndMetadata, TopicPartition};
 use krafka::producer::Producer;
@@ -112,8 +112,7 @@ async fn next_page(cluster: &Client, query: &mut AlertQuery) -> Result<AlertPage
 /// Where a refusal says that the feed goes on.
 fn way_on(error: &ClientError) -> Option<Start> {
     let ClientError::Refused { message, .. } = error else { return None };
-    let slice = message.rsplit_once("; read on after slice ")?.1.parse().ok()?;
-    Some(Start::After(Cursor::after_slice(slice)))
+    Some(Start::After(message.rsplit_once(WAY_ON)?.1.parse().ok()?))
 }
 
 /// The key is the incident's ID, so its events stay in one partition, in order.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::Json;
 use convoy_api::{Allowed, ApiError, Notes, TriageFeed, Triaged, scope};
 use convoy_core::{Roster, Slice};
-use convoy_service::{Hour, Ledger, LedgerQuery, Result};
+use convoy_service::{FeedPage, Hour, Ledger, LedgerQuery, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -74,8 +74,7 @@ impl Dispatch {
                         break 'pages;
                     }
                     marks.lock().insert((era, lost_through), past);
-                    let way_on = format!("{loss}; read on after slice {lost_through}");
-                    let (through, loss) = (through.min(lost_through), Some(way_on));
+                    let (through, loss) = (through.min(lost_through), Some(loss.clone()));
                     return Ok(Triaged { slices: BTreeMap::new(), through, loss });
                 }
                 let Some((number, note)) = next else {
@@ -109,6 +108,14 @@ impl Dispatch {
 impl TriageFeed for Dispatch {
     fn groups(&self, slice: Slice) -> BoxFuture<'_, Result<Arc<Roster>>> {
         crate::losses::exact_groups(self, slice).boxed()
+    }
+
+    fn likely_groups(&self, slice: Slice) -> BoxFuture<'_, Result<Arc<Roster>>> {
+        crate::losses::groups(self, slice).boxed()
+    }
+
+    fn bridge_loss(&self, after: Slice) -> BoxFuture<'_, Result<FeedPage>> {
+        crate::losses::feed(self, after, Duration::ZERO).boxed()
     }
 
     fn want(&self) {

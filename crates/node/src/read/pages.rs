@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Slice, SliceEvents};
 use convoy_replica::GroupId;
-use convoy_service::wire::Losses;
+use convoy_service::wire::{Losses, WAY_ON};
 use convoy_service::{FeedPage, ServiceError};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -57,8 +57,7 @@ impl ReadShare {
             Shelf::Filed { after, through } => {
                 let explain = |fault| match fault {
                     Fault::Service(ServiceError::Rejected(loss)) => {
-                        let way_on = format!("read on after slice {through}");
-                        ServiceError::Rejected(format!("{loss}; {way_on}")).into()
+                        ServiceError::Rejected(format!("{loss}{WAY_ON}{through}")).into()
                     }
                     other => other,
                 };

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 /// No slice is shorter than a second.
 const SLICE_MAX: Slice = TIME_END_MS / 1000;
 
+/// A refusal that a reader can get past ends with these words and the cursor to go on from.
+pub const WAY_ON: &str = "; read on after slice ";
+
 /// Written `SLICE.INDEX` for the place after that event, or `SLICE` for the place after that slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -23,8 +26,20 @@ pub struct Cursor {
 }
 
 impl Cursor {
+    /// The first index of a slice's *remains*: what is left of it once a file is lost. They are numbered
+    /// apart from its whole events, so a cursor shows that its reader has accepted the loss.
+    pub const REMAINS_INDEX: u32 = 900_000_000;
+
     pub fn after_slice(slice: Slice) -> Self {
         Self { slice, index: None }
+    }
+
+    pub fn before_remains(slice: Slice) -> Self {
+        Self { slice, index: Some(Self::REMAINS_INDEX - 1) }
+    }
+
+    pub fn is_in_remains(self) -> bool {
+        self.index >= Some(Self::REMAINS_INDEX - 1)
     }
 
     /// The latest slice that lies wholly behind the cursor.
