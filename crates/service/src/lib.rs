@@ -41,7 +41,7 @@ pub use epoch::{Epoch, EpochCause};
 pub use ingest::{IngestAnswer, Refusal, RefusalStatus};
 pub use ledger::{Append, HOUR_MS, Hour, Ledger, LedgerEntry, LedgerPage, LedgerQuery};
 pub use phrase::Phrase;
-pub use records::{Record, RecordChange};
+pub use records::{PastKey, Record, RecordChange};
 pub use status::{
     CellStatus, ClusterStatus, Health, HistoryStatus, LostFile, NodeStatus, ReplicaSetStatus,
     RouteStatus, SliceStatus, ZoneStatus,

@@ -4,7 +4,7 @@ use icu_normalizer::ComposingNormalizer;
 use serde::{Deserialize, Serialize};
 
 /// It matches whatever its case, and whether its accents are composed or not.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Phrase(String);
 
 fn folded(text: &str) -> String {

@@ -411,6 +411,8 @@ impl Service for Fake {
         for change in &changes {
             self.stall(&change.key).await;
         }
+        let published_ms = Settings::default().close_of(*self.published.borrow());
+        let stamp_ms = self.stamp_ms().await?.max(published_ms + 1);
         let Script { records, records_version: version, .. } = &mut *self.script.lock();
         let version_of = |key| records.get(key).map_or(0, |record| record.version);
         if changes.iter().any(|it| it.if_version.is_some_and(|asked| asked != version_of(&it.key)))
@@ -418,6 +420,8 @@ impl Service for Fake {
             return Err(ServiceError::Rejected("it has changed meanwhile".into()));
         }
         *version += 1;
+        let stored = |key: &str| Some(records.get(key)?.value.clone());
+        let changes = RecordChange::with_past(changes, *version, stamp_ms, stored);
         for RecordChange { key, value, .. } in changes {
             match value {
                 Some(value) => {

@@ -491,6 +491,7 @@ impl Machine for ControlMachine {
                 Command::Stamp(time_ms) => state.stamp_ms = state.stamp_ms.max(time_ms),
                 Command::Append(entries) => reply = state.append(entries),
                 Command::Change(changes, append) => {
+                    let changes = state.records.with_past(changes, state.stamp_of_change_ms());
                     let State { ledgers, records, .. } = &mut *state;
                     reply = ledgers.change(records, changes, append);
                 }

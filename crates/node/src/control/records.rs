@@ -5,8 +5,9 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use convoy_core::Millis;
 use convoy_replica::NodeId;
-use convoy_service::{Record, RecordChange, ServiceError};
+use convoy_service::{PastKey, Record, RecordChange, ServiceError};
 use serde::{Deserialize, Serialize};
 
 use super::Command;
@@ -35,8 +36,13 @@ pub struct Records {
     forgotten: BTreeMap<NodeId, (i64, u64)>,
 }
 
+/// The past has a limit of its own, so that a deletion always makes room.
+fn bytes_counted(key: &str, value: &Bytes) -> usize {
+    if key.starts_with(PastKey::PREFIX) { 0 } else { key.len() + value.len() }
+}
+
 fn bytes_added(changes: &[RecordChange]) -> usize {
-    changes.iter().filter_map(|change| Some(change.key.len() + change.value.as_ref()?.len())).sum()
+    changes.iter().filter_map(|it| Some(bytes_counted(&it.key, it.value.as_ref()?))).sum()
 }
 
 impl Records {
@@ -73,6 +79,13 @@ impl Records {
         )
     }
 
+    /// The request with what it asks to be kept, if it is made next and has this stamp.
+    pub fn with_past(&self, request: ChangeRecords, stamp_ms: Millis) -> ChangeRecords {
+        let stored = |key: &str| Some(self.entries.get(key)?.1.clone());
+        let changes = RecordChange::with_past(request.changes, self.version + 1, stamp_ms, stored);
+        ChangeRecords { changes, ..request }
+    }
+
     /// By the rule of the entries that releases up to 0.6.0 have logged. Those never pass the limit.
     pub fn change(&mut self, request: ChangeRecords) -> convoy_service::Result<()> {
         self.change_within(request, STORE_BYTES_MAX)
@@ -98,7 +111,7 @@ impl Records {
                     change.key
                 )));
             }
-            bytes_freed += known.map_or(0, |(_, value)| change.key.len() + value.len());
+            bytes_freed += known.map_or(0, |(_, value)| bytes_counted(&change.key, value));
         }
         if self.bytes + bytes_added(&changes) > bytes_max.max(self.bytes) + bytes_freed {
             let limit = bytes_max >> 20;
@@ -109,12 +122,11 @@ impl Records {
         self.version += 1;
         self.bytes += bytes_added(&changes);
         for RecordChange { key, value, .. } in changes {
-            let key_bytes = key.len();
             let old = match value {
-                Some(value) => self.entries.insert(key, (self.version, value)),
+                Some(value) => self.entries.insert(key.clone(), (self.version, value)),
                 None => self.entries.remove(&key),
             };
-            self.bytes -= old.map_or(0, |(_, value)| key_bytes + value.len());
+            self.bytes -= old.map_or(0, |(_, value)| bytes_counted(&key, &value));
         }
         for (node, start, count) in self.made.drain(TOKENS_KEPT.min(self.made.len())..) {
             let known = self.forgotten.get(&node).filter(|known| known.0 == start);
@@ -202,6 +214,22 @@ mod tests {
         assert_eq!([2, last + 1].map(|it| records.is_new(&request(it))), [Ok(false), Ok(true)]);
         let after_restart = ChangeRecords { token: (1, 2, 1), changes: Vec::new() };
         assert_eq!(records.is_new(&after_restart), Ok(true));
+    }
+
+    #[test]
+    fn what_a_change_replaces_is_kept_under_its_stamp_and_takes_no_room() {
+        let mut records = Records::default();
+        for (number, value) in [(1, Some("a")), (2, Some("a")), (3, Some("b")), (4, None)] {
+            let value = value.map(Bytes::from);
+            let change = RecordChange { key: "zone/yard".into(), if_version: None, value };
+            let changes = vec![change, RecordChange::keep_replaced("zone/")];
+            let request = ChangeRecords::numbered(number, changes);
+            records.change(records.with_past(request, 10 * number as Millis)).unwrap();
+        }
+        let kept = |it: Record| (PastKey::parse(&it.key).unwrap().until_ms, it.value);
+        let expected = [(10, "".into()), (30, "a".into()), (40, "b".into())];
+        assert_eq!(Vec::from_iter(records.under("", None).map(kept)), expected);
+        assert_eq!(records.bytes, 0);
     }
 
     #[test]

@@ -10,12 +10,21 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::Command;
-use super::ControlNode;
+use super::{ControlNode, State};
 use crate::rpc::{Call, Result};
 
 /// A leader that has just started hears the other clocks well within so many waits.
 const WAITS_MAX: u32 = 20;
 const WAIT: Duration = Duration::from_millis(20);
+
+impl State {
+    /// The stamp of a change that is applied now. It is after the close of each published slice, so
+    /// whoever has seen a slice published and then reads the records has all its changes.
+    pub(super) fn stamp_of_change_ms(&self) -> Millis {
+        let Some(charter) = &self.topology.charter else { return self.stamp_ms };
+        self.stamp_ms.max(charter.settings.close_of(self.alerts.published) + 1)
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct AskStamp {

@@ -112,7 +112,7 @@ impl Memory {
 }
 
 impl Stored {
-    fn change(&mut self, changes: Vec<RecordChange>) -> Result<()> {
+    fn change(&mut self, changes: Vec<RecordChange>, stamp_ms: Millis) -> Result<()> {
         let version_of = |key| self.records.get(key).map_or(0, |record| record.version);
         if changes.iter().any(|it| it.if_version.is_some_and(|seen| seen != version_of(&it.key))) {
             return Err(ServiceError::Rejected("a record has changed".into()));
@@ -121,6 +121,8 @@ impl Stored {
             *left = left.checked_sub(1).map_or_else(lacking, Ok)?;
         }
         self.changes += 1;
+        let stored = |key: &str| Some(self.records.get(key)?.value.clone());
+        let changes = RecordChange::with_past(changes, self.changes, stamp_ms, stored);
         for RecordChange { key, value, .. } in changes {
             match value {
                 Some(value) => {
@@ -219,7 +221,7 @@ impl Service for Memory {
         if append.if_last.is_some_and(|seen| seen != last) {
             return Err(ServiceError::Rejected("the log has grown".into()));
         }
-        stored.change(changes)?;
+        stored.change(changes, self.now_ms())?;
         stored.ledgers.entry(append.ledger).or_default().extend(append.entries);
         Ok(())
     }
@@ -253,7 +255,7 @@ impl Service for Memory {
     }
 
     async fn change_records(&self, changes: Vec<RecordChange>) -> Result<()> {
-        self.stored.lock().change(changes)
+        self.stored.lock().change(changes, self.now_ms())
     }
 
     async fn status(&self) -> Result<ClusterStatus> {
