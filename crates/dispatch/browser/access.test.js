@@ -163,6 +163,19 @@ test("a console says that its token is refused, and shows its drafts to no later
   await click("Sign out");
 });
 
+test("a tab whose token is refused does not come back as whoever has stayed signed in", async () => {
+  const other = await page.context().newPage();
+  await other.goto(cluster.nodes[1].url);
+  await other.evaluate(`localStorage.setItem("token", ${JSON.stringify(token("admin"))})`);
+  // That is where a tab goes when its own node is dead.
+  await other.goto(`${cluster.nodes[1].url}/?token-refused#/`);
+  await other.getByText("Your token has been revoked or has expired").waitFor();
+  await other.reload();
+  await other.getByLabel("Token").waitFor();
+  await other.evaluate("localStorage.clear()");
+  await other.close();
+});
+
 test("somebody who may only look is told why there are no buttons", async () => {
   await signIn(token("read"));
   await page.getByText("Your token can only look.").waitFor();

@@ -28,11 +28,11 @@ async function beginPlan(vehicle, name) {
 
 /** @type {string[]} */
 const questions = [];
-let whileAsked = async () => {};
+/** @type {() => Promise<unknown>} It gives "no" to decline. */
+let whileAsked = async () => null;
 page.on("dialog", async (dialog) => {
   questions.push(dialog.message());
-  await whileAsked();
-  await dialog.accept();
+  await ((await whileAsked()) === "no" ? dialog.dismiss() : dialog.accept());
 });
 
 /** Gives what the page says to it. */
@@ -54,7 +54,8 @@ test("changing one value of a plan keeps the rest, and a colleague's change", as
     alarms: ["door"],
     note: "Call first",
   });
-  await beginPlan("load", "run-1");
+  await visit(`${url}/#/vehicle/load`);
+  await click("Edit plan");
   const shown = await page.getByLabel("Longest stop").inputValue();
   await page.getByLabel("Longest stop").fill("20");
   const before = { ...(await plans())["run-1"], width_m: 400 };
@@ -132,5 +133,195 @@ test("a backlog corrects where a truck was last seen, also from before the found
     await visit(`${url}/#/vehicle/stolen`);
     await page.getByText(`52.5000, ${degrees([east, 0])[0].toFixed(4)}`).waitFor();
   }
+});
+
+/** Has a colleague act while the next question is open, and declines any further one. @param {() => Promise<unknown>} deed */
+function duringQuestion(deed) {
+  questions.length = 0;
+  whileAsked = async () => {
+    if (questions.length === 1) await deed();
+    return questions.length > 1 ? "no" : undefined;
+  };
+}
+const told = () => page.locator("#toast:visible").innerText();
+/** @param {string} name @param {number} east */
+const redraw = (name, east) => cluster.ask("PUT", `/v1/zones/${name}`, square([east, 0]));
+/** @param {string} name */
+async function outline(name) {
+  /** @type {{features: Zone[]}} */
+  const { features } = await cluster.ask("GET", "/v1/zones");
+  return features.find((it) => it.properties.name === name)?.geometry;
+}
+/** @param {string} name */
+async function openZone(name) {
+  await visit(url);
+  await page.evaluate("sessionStorage.clear()");
+  await visit(`${url}/#/zones`);
+  await page.getByRole("searchbox").fill(name);
+  await page.locator(".zones").getByText(name).waitFor();
+}
+/** @param {string} label @param {string} text */
+const upload = (label, text) =>
+  page.getByLabel(label).setInputFiles({ name: "file", mimeType: "", buffer: Buffer.from(text) });
+/** @param {string} name */
+const zoneFile = (name) =>
+  JSON.stringify({ type: "Feature", properties: { name }, geometry: square([-70_000, 0]) });
+
+for (const [way, replace] of Object.entries({
+  drawn: async () => {
+    await click("Draw a zone");
+    await page.getByLabel("Name", { exact: true }).fill("Twin");
+    for (const [x, y] of [
+      [200, 200],
+      [400, 200],
+      [300, 400],
+    ])
+      await page.locator("canvas").click({ position: { x, y } });
+    await click("Save zone");
+  },
+  imported: () => upload("GeoJSON file", zoneFile("Twin")),
+})) {
+  test(`a zone that is ${way} asks again before it replaces a colleague's newer outline`, async () => {
+    await redraw("Twin", 0);
+    await openZone("Twin");
+    let theirs;
+    duringQuestion(async () => (theirs = await redraw("Twin", 9000).then(() => outline("Twin"))));
+    await replace();
+    await eventually("it asks again", () => questions[1]);
+    assert.match(questions[1], /^A colleague has just saved Twin/);
+    assert.deepEqual(await outline("Twin"), theirs);
+  });
+}
+
+test("a zone is not deleted if a colleague has just redrawn or muted it", async () => {
+  const mute = () => cluster.ask("POST", "/v1/mutes", { zone: "Twin", duration_s: 9999 });
+  for (const deed of [() => redraw("Twin", 5000), mute]) {
+    await openZone("Twin");
+    duringQuestion(deed);
+    await click("Delete");
+    assert.match(await told(), /^Not deleted: a colleague/);
+  }
+  await page.locator(".zones").getByText("Muted").waitFor();
+  duringQuestion(async () => {});
+  await click("Delete");
+  await eventually("it is gone", async () => !(await outline("Twin")));
+});
+
+test("a zone is not renamed if a colleague has put another in its place", async () => {
+  await redraw("Twin", 0);
+  await openZone("Twin");
+  await click("Edit");
+  await page.getByLabel("Name", { exact: true }).fill("Former twin");
+  await redraw("Twin", 9000);
+  await click("Save zone");
+  assert.match(await told(), /^Twin has been redrawn/);
+  assert(await outline("Twin"));
+});
+
+test("a plan or a webhook is not deleted if a colleague has just changed it", async () => {
+  const hook = { url: `${url}/ours`, filter: { tags: ["owner:nobody"] } };
+  for (const [path, ours, theirs, name, label] of /** @type {const} */ ([
+    [
+      "plans/kept",
+      { vehicles: ["six"] },
+      { vehicles: ["six", "seven"] },
+      "vehicle/six",
+      "Delete plan",
+    ],
+    ["webhooks/kept", hook, { ...hook, url: `${url}/theirs` }, "settings", "Delete"],
+  ])) {
+    await cluster.ask("PUT", `/v1/${path}`, ours);
+    await visit(`${url}/#/${name}`);
+    duringQuestion(() => cluster.ask("PUT", `/v1/${path}`, theirs));
+    await click(label);
+    assert.match(await told(), /^Not deleted: a colleague/);
+    await cluster.ask("DELETE", `/v1/${path}`);
+  }
+});
+
+test("an older export of tags asks before it ends a watch, and again for a newer one", async () => {
+  /** @param {string} vehicle */
+  const watch = (vehicle) => cluster.ask("POST", "/v1/tags", [{ vehicle, watched: true }]);
+  const watched = async () =>
+    (await fetch(`${url}/v1/tags`)).text().then((it) => it.match(/true/g));
+  const older = "vehicle,owner,cargo,watched\nt1,acme,,false\nt2,acme,,false\n";
+  await watch("t1");
+  await visit(`${url}/#/zones`);
+  duringQuestion(() => watch("t2"));
+  await upload("Tags file", older);
+  await eventually("it asks again", () => questions[1]);
+  assert.match(questions[0], /ends the watch on 1 vehicle\b.*t1: no longer watched/s);
+  assert.match(questions[1], /ends the watch on 2 vehicles/);
+  assert.equal((await watched())?.length, 2);
+
+  await visit(`${url}/#/zones`);
+  duringQuestion(async () => {});
+  await upload("Tags file", older);
+  assert.match(await told(), /^Imported 2 rows/);
+  assert.equal(await watched(), null);
+});
+
+/** Lets the page's next write be made, and loses the answer. @param {RegExp} path */
+async function loseAnswer(path) {
+  let isLost = false;
+  await page.route(path, async (route) => {
+    if (route.request().method() === "GET" || isLost) return route.fallback();
+    isLost = true;
+    assert((await route.fetch()).ok());
+    await route.abort();
+  });
+}
+
+test("an import whose answer is lost is called unknown", async () => {
+  await visit(`${url}/#/zones`);
+  await loseAnswer(/\/v1\/zones\?/);
+  await upload("GeoJSON file", zoneFile("Unanswered"));
+  assert.match(await told(), /^It is unknown whether/);
+  assert(await outline("Unanswered"));
+});
+
+/** @returns {Promise<Mute[]>} */
+const mutes = async () => (await cluster.ask("GET", "/v1/mutes")).mutes;
+
+test("a new mute keeps its zone over a reload, and is made once though it is sent again", async () => {
+  await redraw("Loud", 0);
+  await openZone("Loud");
+  await page.getByText("New mute").click();
+  await page.getByLabel("Vehicles, one a line").fill("escort");
+  await page.getByLabel("What").selectOption("Zone: Loud");
+  await loseAnswer(/\/v1\/mutes$/);
+  await click("Mute");
+  assert.match(await told(), /^It is unknown whether/);
+  await page.reload();
+  await page.locator(".zones").getByText("Loud").waitFor();
+  await page.getByText("New mute").click();
+  await click("Mute");
+  assert.match(await told(), /^Muted/);
+  assert.deepEqual(
+    (await mutes()).map(({ zone }) => zone),
+    ["Loud"],
+  );
+});
+
+test("a mute asks before it takes IDs with spaces between them as one", async () => {
+  await openZone("Loud");
+  await page.getByText("New mute").click();
+  await page.getByLabel("Vehicles, one a line").fill("van-1 van-2");
+  whileAsked = async () => "no";
+  await click("Mute");
+  assert.match(await told(), /^Not muted: put commas/);
+  assert((await mutes()).every(({ vehicles }) => !vehicles.length));
+});
+
+test("a key that is typed into an edited plan's name does not make it another plan", async () => {
+  await cluster.ask("PUT", "/v1/plans/haul", { vehicles: ["eight"], stop_s_max: 600 });
+  await visit(`${url}/#/vehicle/eight`);
+  await click("Edit plan");
+  await page.keyboard.press("x");
+  assert.equal(await page.getByLabel("Longest stop").inputValue(), "10");
+  assert.equal(await savePlan(), "Plan saved");
+  assert.deepEqual(Object.keys((await cluster.ask("GET", "/v1/plans?vehicle=eight")).plans), [
+    "haul",
+  ]);
   assert.deepEqual(faults, []);
 });

@@ -241,7 +241,7 @@ test("an open editor does not bring back a zone that a colleague has renamed", a
   await page.locator("canvas").click({ position: { x: 20, y: 300 } });
   await cluster.ask("PATCH", "/v1/zones/harbour", { name: "docks" });
   await click("Save zone");
-  await told(/^Not saved: a colleague has renamed or deleted harbour/);
+  await told(/^harbour has been renamed or deleted/);
   await click("Cancel");
   assert.equal((await read("/v1/zones")).features.length, 1);
 });
@@ -352,7 +352,9 @@ test("a bulk action does not claim a colleague's", async () => {
   await page.getByText("1 alert in all").waitFor();
   await page.getByLabel("Pick all").check();
   const [{ id }] = (await read("/v1/incidents?vehicle=late7-")).incidents;
-  await cluster.ask("POST", `/v1/incidents/${id}/actions`, { state: "acknowledged" });
+  await comeBetween("/v1/actions", () =>
+    cluster.ask("POST", `/v1/incidents/${id}/actions`, { state: "acknowledged" }),
+  );
   await click("Acknowledge 1");
   await told("Acknowledged 0 incidents. Colleagues had acted on 1");
 });

@@ -63,6 +63,15 @@ for (const [when, agoMs] of Object.entries({ live: 680_000, past: 7_200_000 })) 
   });
 }
 
+test("an open replay fills a short hole whose backlog comes minutes later", async () => {
+  const fixes = drive(cluster.now() - 1_900_000, 188);
+  await cluster.store("holed", fixes.toSpliced(100, 2));
+  await visit(`${url}/#/vehicle/holed`);
+  const steps = Number(await eventually("it is drawn", () => drawn("driven")));
+  await cluster.store("holed", fixes.slice(100, 102));
+  await eventually("the hole is filled", async () => (await drawn("driven")) === steps + 2);
+});
+
 test("who was near covers the hours that are asked for, and says which", async () => {
   const metMs = cluster.now() - 4 * 3_600_000;
   await cluster.store("robbed", [...drive(metMs, 9, 90_000), ...drive(metMs + 10_000_000, 9, 0)]);

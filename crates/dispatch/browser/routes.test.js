@@ -83,6 +83,9 @@ test("a route alert shows the normal path under the driven one, and its link out
     .getByText(/^Ended: /)
     .waitFor();
 
+  // How the truck moved at the end says nothing of its alert.
+  assert.doesNotMatch(await page.locator('dt:text-is("Facts") + dd').innerText(), /km\/h|standing/);
+
   const listed = async () => (await cluster.ask("GET", "/v1/incidents")).counts.acknowledged;
   assert.equal(await listed(), 1);
   await eventually("an hour has passed", async () => (await listed()) === 0);
@@ -178,4 +181,7 @@ test("an old detour is not drawn on a normal path that has been learned since", 
     return Math.min(...lats) < degrees([0, -4000])[1] ? Math.max(...lats) : null;
   });
   assert(northmost < degrees([0, 500])[1], `${northmost}`);
+  // The route that a truck has left may pass as near its alert, so no path is left out.
+  await handsOn(page).visit(`${url}/#/incident/${id}`);
+  await page.getByText("which may have been learned since").waitFor();
 });

@@ -56,8 +56,16 @@ export class Refusal extends Error {
   }
 }
 
+/** No node has said what became of a write, so it may have been made. */
+export class Unanswered extends Error {
+  /** @param {Error} cause */
+  constructor(cause) {
+    super(`It is unknown whether this was done: ${cause.message}. Trying again is safe.`);
+  }
+}
+
 /** @typedef {Record<string, string | number | undefined>} Query */
-/** @typedef {{method?: string, query?: Query, body?: unknown, type?: string, timeoutMs?: number, key?: string, ifRules?: number, isLogged?: boolean}} Options */
+/** @typedef {{method?: string, query?: Query, body?: unknown, type?: string, timeoutMs?: number, key?: string, ifRules?: number, isLogged?: boolean, isRead?: boolean}} Options */
 
 /** @param {string} node @param {string} path @param {Options} options */
 export async function once(
@@ -102,20 +110,15 @@ export async function once(
   throw isFinal ? new Refusal(response.status, told.error, told) : new Error(told.error);
 }
 
-/**
- * Tries each node once, and fails with the first one's error. A write has a key, so that it is made
- * once. If an earlier try has made it, the answer is empty.
- * @param {string} path @param {Options} [options]
- */
-export async function request(path, options = {}) {
-  const key = options.method && crypto.getRandomValues(new Uint32Array(4)).join("-");
+/** Tries each node once, and fails with the first one's error. @param {string} path @param {Options} options */
+async function askAny(path, options) {
   const tried = new Set();
   let failure;
   for (;;) {
     const node = [nodes.current, ...nodes.all].find((it) => !tried.has(it));
-    if (!node) throw failure;
+    if (!node) throw options.key ? new Unanswered(/** @type {Error} */ (failure)) : failure;
     try {
-      const blob = await once(node, path, { ...options, key });
+      const blob = await once(node, path, options);
       if (tried.has(nodes.current)) nodes.current = node;
       return blob;
     } catch (error) {
@@ -123,6 +126,32 @@ export async function request(path, options = {}) {
       failure ??= error;
       tried.add(node);
     }
+  }
+}
+
+/** Holds this tab's latest write and its key, if that got no answer. It outlasts a reload. */
+const UNANSWERED_KEY = "draft unanswered write";
+
+/**
+ * A write has a key, so that it is made once, also if its user repeats it for want of an answer.
+ * If an earlier try has made it, the answer is empty.
+ * @param {string} path @param {Options} [options]
+ */
+export async function request(path, options = {}) {
+  const { method, query, body, isRead } = options;
+  if (!method || isRead) return askAny(path, options);
+  const content = body instanceof File ? [body.name, body.size, body.lastModified] : body;
+  const write = JSON.stringify([method, path, query, content]);
+  const before = JSON.parse(sessionStorage.getItem(UNANSWERED_KEY) ?? "null");
+  const key =
+    before?.write === write ? before.key : crypto.getRandomValues(new Uint32Array(4)).join("-");
+  sessionStorage.removeItem(UNANSWERED_KEY);
+  try {
+    return await askAny(path, { ...options, key });
+  } catch (error) {
+    if (error instanceof Unanswered)
+      sessionStorage.setItem(UNANSWERED_KEY, JSON.stringify({ write, key }));
+    throw error;
   }
 }
 
@@ -167,6 +196,22 @@ export const amend = (plan) =>
 
 /** @param {unknown} a @param {unknown} b */
 export const isSame = (a, b) => JSON.stringify(a) === JSON.stringify(b);
+
+/**
+ * Deletes something once its user agrees, unless it is no longer as the page showed it.
+ * @template T @param {string} path @param {string} question
+ * @param {T} shown @param {() => Promise<T>} read gives the same, as the cluster has it now
+ */
+export async function deleteAsShown(path, question, shown, read) {
+  if (!confirm(question)) return;
+  await amend(async () => {
+    const saved = await read();
+    // What is gone already gets the node's own answer.
+    if (saved && !isSame(saved, shown))
+      throw new Error("Not deleted: a colleague has just changed it. Look at it again.");
+    return ["DELETE", path, undefined];
+  });
+}
 
 /** @param {string} id */
 export const incidentPath = (id) => `/v1/incidents/${encodeURIComponent(id)}`;

@@ -13,6 +13,9 @@ const STALE_MS = 10_000;
 /** The cluster's time without a saved position: a little over the longest gap between reports. */
 const SILENT_MS = 40_000;
 
+/** The nodes' count of late positions, and when it last grew, by the cluster's time. */
+const late = { count: Infinity, grewAt: -Infinity };
+
 /** @returns {[headline: string, detail: string] | null} */
 function trouble() {
   const { pulse, heardAt, failure, troubles } = live;
@@ -34,7 +37,10 @@ function trouble() {
     ];
   }
   if (!pulse.saved_per_s && pulse.now_ms - pulse.saved_at_ms > SILENT_MS) {
-    return ["The feed is silent", `No position has arrived since ${clock(pulse.saved_at_ms)}.`];
+    const since = `No position has arrived in time since ${clock(pulse.saved_at_ms)}.`;
+    return pulse.now_ms - late.grewAt <= SILENT_MS
+      ? ["Positions arrive too late", `${since} Late ones are not watched for groups or routes.`]
+      : ["The feed is silent", since];
   }
   const [cause] = troubles.values();
   return cause ? ["Part of this page is out of date", cause] : null;
@@ -83,6 +89,8 @@ export function showCondition() {
     const { pulse } = live;
     if (!pulse) return;
     if (hear(pulse)) chime();
+    if (pulse.late > late.count) late.grewAt = pulse.now_ms;
+    late.count = pulse.late;
     show();
   });
   setInterval(show, 500);

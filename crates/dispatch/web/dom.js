@@ -106,18 +106,19 @@ export function draftAll(key, element, bindings) {
   return () => keep({});
 }
 
-/**
- * Saves an answer as a file.
- * @param {string} path @param {import("./api.js").Query} query @param {string} name
- * @param {(answer: Blob) => Promise<Blob>} [rework]
- */
-export async function download(path, query, name, rework) {
-  const href = URL.createObjectURL(
-    await request(path, { query, timeoutMs: DOWNLOAD_MS_MAX, isLogged: true }).then(rework),
-  );
+/** @param {string} path @param {import("./api.js").Query} query */
+export const exported = (path, query) =>
+  request(path, { query, timeoutMs: DOWNLOAD_MS_MAX, isLogged: true });
+
+/** @param {string} name @param {Blob} content */
+export function saveAs(name, content) {
+  const href = URL.createObjectURL(content);
   h("a", { href, download: name.replace(/[^\w.-]/g, "_") }).click();
   setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_MS_MAX);
 }
+
+/** @param {string} path @param {import("./api.js").Query} query @param {string} name */
+export const download = async (path, query, name) => saveAs(name, await exported(path, query));
 
 /** Leaves out the terms that have nothing to say. @param {[term: string, said: Child | Child[]][]} pairs */
 export const definitions = (pairs) =>

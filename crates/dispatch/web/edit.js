@@ -63,12 +63,11 @@ export class Edit {
     }
   }
 
-  /** Shows another record's values, and keeps the edits as changes to that. @param {Values} saved */
-  turnTo(saved) {
+  /** Drops the edits, and shows another record's values. @param {Values} saved */
+  reset(saved) {
     for (const [name, { read, write }] of Object.entries(this.#bindings)) {
-      const isEdited = !isSame(read(), this.#untouched[name]);
-      if (!isEdited) write(saved[name]);
-      this.#settle(name, saved[name], isEdited ? undefined : read());
+      write(saved[name]);
+      this.#settle(name, saved[name], read());
     }
   }
 

@@ -76,6 +76,7 @@ async function returnFromProvider() {
     const { token } = await send("POST", "/console/session", answer);
     session.token = token;
     localStorage.removeItem("token");
+    sessionStorage.removeItem(REFUSED_KEY);
     for (const key of ["token", SESSION_KEY]) sessionStorage.setItem(key, token);
     return "";
   } catch (error) {
@@ -235,6 +236,8 @@ signOuts.onmessage = () => endSession().then(() => forgetTab());
 // Back may show the page as it was left, without running any of this again.
 addEventListener("pageshow", () => hasMissedSignOut() && forgetTab());
 noteArrival();
+// Whoever has stayed signed in at this address is not the one whose token was refused.
+if (sessionStorage.getItem(REFUSED_KEY)) session.token = null;
 if (hasMissedSignOut()) await forgetTab();
 ignoreRepeats();
 offerSound();

@@ -53,11 +53,13 @@ interface Pulse {
   charter: Charter;
   saved_per_s: number;
   saved_at_ms: number;
+  late: number;
   problems: string[];
   nodes: string[];
 }
 
 interface Action {
+  number: number;
   state: State;
   by: string;
   at: string;
@@ -128,6 +130,7 @@ interface Summary {
   reasons: { points: number; text: string }[];
   concern: Concern | null;
   since: string;
+  split_off: boolean;
   motion: Motion | null;
   earlier: { id: string; raised: string }[];
   owners: string[];
@@ -135,7 +138,7 @@ interface Summary {
   strangers?: number;
   raised_at: { lat: number; lon: number } | null;
   decision: Action | null;
-  last_action: Action | null;
+  last_note: Action | null;
 }
 
 interface Names {
@@ -198,6 +201,7 @@ interface ReplayFeature {
   properties:
     | { role: "incident"; from: string; until: string }
     | { role: "normal_path" }
+    | { role: "doubtful_path" }
     | {
         role: "track";
         vehicle: string;
@@ -258,4 +262,11 @@ interface Webhook {
   delivered: number;
   problem: string | null;
   lost_slices: number;
+}
+
+interface TagsReplaced {
+  watches: number;
+  words: number;
+  first: string[];
+  digest: string;
 }

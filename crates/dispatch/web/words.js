@@ -91,10 +91,13 @@ export const motionWords = ({ speed_kmh, heading_deg, length_m }) => [
 ];
 
 /** How it moves, and since when. @param {Summary} incident */
-export const facts = ({ kind, motion, since }) => [
-  ...(motion ? motionWords(motion) : []),
-  `${isOfOneVehicle(kind) ? "" : "together "}since ${clock(since)}`,
-];
+export function facts({ kind, motion, since, split_off }) {
+  const moves = motion ? motionWords(motion) : [];
+  // A lone vehicle's motion is its latest, and not that with which its alert began.
+  if (isOfOneVehicle(kind))
+    return [`since ${clock(since)}`, ...moves.map((it) => `last seen: ${it}`)];
+  return [...moves, `together since ${clock(since)}${split_off ? " or earlier" : ""}`];
+}
 
 /** @param {Kind} kind */
 const isOfOneVehicle = (kind) => ["route", "pace", "silent", "guard"].includes(kind);

@@ -156,6 +156,8 @@ pub struct Summary {
     pub explanation: Option<String>,
     #[serde(flatten)]
     pub ranking: Ranking,
+    /// Whether it began as a part of another group, so that its members may have met before `since`.
+    pub split_off: bool,
     /// The first 8 owners of its members, and of their cargoes.
     pub owners: Vec<String>,
     pub cargoes: Vec<String>,
@@ -165,6 +167,8 @@ pub struct Summary {
     pub decision: Option<Action>,
     /// That, or a later note.
     pub last_action: Option<Action>,
+    /// The latest action that has a note.
+    pub last_note: Option<Action>,
 }
 
 /// How many incidents of each section pass the filter.
@@ -348,8 +352,13 @@ impl Board {
         let stopped_ms = incident.trip.as_ref().and_then(|trip| trip.stopped_ms());
         let since =
             stopped_ms.map_or(ranking.since, |ms| stamp(self.settings.end_of(id.born) - ms));
+        // A group's motion is kept from when it was one. A lone vehicle's is only that of its last
+        // moment, by when it has stopped doing what it was raised for.
+        let motion = ranking.motion.filter(|_| id.group().is_some() || incident.ended.is_none());
+        let first = incident.timeline.front().map(|(_, what)| what);
         Summary {
-            ranking: Ranking { priority: incident.priority(), since, ..ranking },
+            ranking: Ranking { priority: incident.priority(), since, motion, ..ranking },
+            split_off: matches!(first, Some(Happening::Started { from, .. }) if from.count > 0),
             owners: words(|it| it.owner),
             cargoes: words(|it| it.cargo),
             id: id.to_string(),
@@ -381,6 +390,7 @@ impl Board {
                 .then(|| incident.raised.1.into()),
             decision: decision.cloned(),
             last_action: actions.last().cloned(),
+            last_note: actions.iter().rfind(|it| !it.note.is_empty()).cloned(),
         }
     }
 

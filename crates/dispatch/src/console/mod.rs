@@ -10,13 +10,14 @@ pub mod map;
 pub mod origins;
 pub mod replays;
 mod settings;
+mod summaries;
 pub mod writes;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use convoy_api::{Allowed, ApiError, Params, Stopping, scope};
 use convoy_core::Millis;
@@ -40,6 +41,7 @@ pub fn routes() -> Router<Arc<Dispatch>> {
         .route("/console/pulse", get(pulse))
         .route("/console/status", get(status))
         .route("/console/replay/{id}", get(incidents::replay::show))
+        .route("/console/summaries", post(summaries::post))
         .route("/console/alias/{id}", get(incidents::resolve_alias))
         // Without something in front, a browser takes the IDs `.` and `..` for steps in the path.
         .route("/console/vehicle/id-{id}", get(vehicles::get))
@@ -112,6 +114,8 @@ struct Pulse {
     saved_per_s: f64,
     /// About when a position was last saved.
     saved_at_ms: Millis,
+    /// How many have come after their slice had closed, since the nodes started.
+    late: u64,
     problems: Vec<String>,
     /// The URLs of the nodes, those that are up first.
     nodes: Vec<String>,
@@ -136,7 +140,10 @@ async fn pulse(
     };
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     nodes.sort_by_key(|node| !node.up);
+    let counts = nodes.iter().flat_map(|node| &node.health.fixes);
+    let late = counts.filter(|(status, _)| matches!(status.as_str(), "late" | "kept"));
     let pulse = Pulse {
+        late: late.map(|(_, count)| count).sum(),
         beat,
         saved_at_ms: dispatch.last_saved.get(&*dispatch.service, &status).await,
         now_ms: dispatch.service.now_ms(),
@@ -156,7 +163,7 @@ async fn pulse(
         "rules": 0, "attention": waiting.count, "surfaced": waiting.surfaced,
         "marks": waiting.marks, "now_ms": pulse.now_ms,
         "charter": {"settings": pulse.charter.settings, "clock_speed": pulse.charter.clock_speed},
-        "saved_per_s": 0, "saved_at_ms": pulse.saved_at_ms, "problems": [], "nodes": pulse.nodes,
+        "saved_per_s": 0, "late": 0, "saved_at_ms": pulse.saved_at_ms, "problems": [], "nodes": pulse.nodes,
     });
     Ok(Json(told).into_response())
 }

@@ -19,6 +19,8 @@ pub struct Replay {
     pub window: Range<Millis>,
     pub whole: WholeTracks,
     pub normal_paths: Vec<Vec<Point>>,
+    /// Normal paths that may have been learned since the alert.
+    pub doubtful_paths: Vec<Vec<Point>>,
 }
 
 /// A line needs two positions, so a lone one is a point.
@@ -75,20 +77,29 @@ fn at_formulas(text: &str, edit: impl Fn(&mut String)) -> Cow<'_, str> {
     copy.into()
 }
 
+/// The name that a variant has in JSON.
+fn word(variant: impl serde::Serialize) -> String {
+    json!(variant).as_str().unwrap_or_default().to_owned()
+}
+
 impl Replay {
     pub fn geojson(&self) -> Vec<u8> {
-        let Detail { summary, members, timeline, actions, .. } = &self.detail;
-        let Ranking { priority, reasons, since, motion, .. } = &summary.ranking;
-        let about = json!({
-            "role": "incident", "id": summary.id, "kind": summary.kind, "state": summary.state,
-            "started": summary.started, "ended": summary.ended, "explanation": summary.explanation,
-            "raised": summary.raised, "since": since, "priority": priority, "reasons": reasons,
-            "motion": motion, "members": members, "timeline": timeline, "actions": actions,
-            "from": rfc3339(self.window.start), "until": rfc3339(self.window.end),
-        });
+        let Detail { summary, members, timeline, abridged, actions, .. } = &self.detail;
+        // The whole summary, so that no field that the page gains is left out here.
+        let mut about = json!(summary);
+        about["role"] = "incident".into();
+        about["raised"] = json!(summary.alert.then_some(summary.raised));
+        about["members"] = json!(members);
+        about["timeline"] = json!(timeline);
+        about["abridged"] = json!(abridged);
+        about["actions"] = json!(actions);
+        about["from"] = rfc3339(self.window.start).into();
+        about["until"] = rfc3339(self.window.end).into();
         let incident = feature([Point::from_degrees(summary.lat, summary.lon)].into_iter(), about);
-        let paths = (self.normal_paths.iter())
-            .map(|path| feature(path.iter().copied(), json!({ "role": "normal_path" })));
+        let roles = [("normal_path", &self.normal_paths), ("doubtful_path", &self.doubtful_paths)];
+        let paths = roles.into_iter().flat_map(|(role, paths)| {
+            paths.iter().map(move |path| feature(path.iter().copied(), json!({ "role": role })))
+        });
         let tracks = track_features(&self.whole);
         let features: Vec<Value> = [incident].into_iter().chain(paths).chain(tracks).collect();
         json!({ "type": "FeatureCollection", "features": features }).to_string().into_bytes()
@@ -136,22 +147,38 @@ impl Replay {
 
     /// What its page says above the timeline, as names and values.
     fn facts(&self) -> Vec<(&'static str, String)> {
-        let Ranking { priority, reasons, since, motion, .. } = &self.detail.summary.ranking;
-        let mut facts = vec![
-            ("since", since.to_string()),
-            ("raised", self.time_of(self.detail.summary.raised).to_string()),
-            ("priority", priority.to_string()),
-        ];
+        let summary = &self.detail.summary;
+        let Ranking { priority, reasons, since, motion, concern, earlier } = &summary.ranking;
+        let mut facts = vec![("since", since.to_string())];
+        if summary.alert {
+            facts.push(("raised", self.time_of(summary.raised).to_string()));
+            facts.push(("priority", priority.to_string()));
+        }
         facts.extend(reasons.iter().map(|it| ("reason", format!("{}: {}", it.points, it.text))));
         facts.extend(motion.map(|it| ("speed_kmh", it.speed_kmh.to_string())));
         facts.extend(motion.and_then(|it| Some(("heading_deg", it.heading_deg?.to_string()))));
+        let length_m = motion.map(|it| it.length_m).filter(|it| *it > 0);
+        facts.extend(length_m.map(|it| ("length_m", it.to_string())));
+        facts.extend([
+            ("kind", summary.kind.to_string()),
+            ("state", word(summary.state)),
+            ("muted", summary.muted.to_string()),
+            ("split_off", summary.split_off.to_string()),
+            ("size", summary.size.to_string()),
+            ("lat", summary.lat.to_string()),
+            ("lon", summary.lon.to_string()),
+        ]);
+        facts.extend(concern.map(|it| ("concern", word(it))));
+        facts.extend(summary.zones.iter().map(|it| ("zone", it.clone())));
+        facts.extend(summary.owners.iter().map(|it| ("owner", it.clone())));
+        facts.extend(summary.cargoes.iter().map(|it| ("cargo", it.clone())));
+        facts.extend(earlier.iter().map(|it| ("met_before", it.id.clone())));
         facts
     }
 
     pub fn csv(&self) -> Vec<u8> {
         let mut out = csv::Writer::from_writer(Vec::new());
         let mut write = |row: [&str; 9]| out.write_record(row).expect("a vector has room");
-        let word = |value: Value| value.as_str().unwrap_or_default().to_owned();
         let id = inert(&self.detail.summary.id);
         write(["incident", "record", "time", "vehicle", "lat", "lon", "what", "by", "note"]);
         for TimelineEntry { at, what } in &self.detail.timeline {
@@ -169,7 +196,7 @@ impl Replay {
             write([&id, "member", &last_seen, &inert(vehicle), "", "", "present", "", ""]);
         }
         for action in &self.detail.actions {
-            let what = if action.note_only { "note".into() } else { word(json!(action.state)) };
+            let what = if action.note_only { "note".into() } else { word(action.state) };
             let at = action.at.to_string();
             write([
                 &id,

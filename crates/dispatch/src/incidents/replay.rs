@@ -92,12 +92,14 @@ fn followers(summary: &Summary) -> Vec<Vehicle> {
     words.map_or(Vec::new(), |it| followers_named(it))
 }
 
-/// The model is today's. No usual path passed where a detour was raised, so one that does was learned since.
-fn drop_learned_since(paths: &mut Vec<Vec<Point>>, summary: &Summary) {
-    if let (Some("detour"), Some(place)) = (summary.reason.as_deref(), &summary.raised_at) {
-        let place = Point::from_degrees(place.lat, place.lon);
-        paths.retain(|path| path.iter().all(|it| it.distance_m(place) > ON_PATH_M));
-    }
+/// Takes out the paths that may have been learned since a detour. The model is today's, and a path
+/// near the place of the alert is either the detour itself, or the route that was left, close by.
+fn take_doubtful(paths: &mut Vec<Vec<Point>>, summary: &Summary) -> Vec<Vec<Point>> {
+    let (Some("detour"), Some(place)) = (summary.reason.as_deref(), &summary.raised_at) else {
+        return Vec::new();
+    };
+    let place = Point::from_degrees(place.lat, place.lon);
+    paths.extract_if(.., |path| path.iter().any(|it| it.distance_m(place) <= ON_PATH_M)).collect()
 }
 
 /// Export an incident with the tracks of up to 100 members
@@ -173,8 +175,8 @@ async fn read(
         Some(origin) => service.normal_paths(origin).await?,
         None => Vec::new(),
     };
-    drop_learned_since(&mut normal_paths, &detail.summary);
-    Ok(Replay { detail, window, whole, normal_paths })
+    let doubtful_paths = take_doubtful(&mut normal_paths, &detail.summary);
+    Ok(Replay { detail, window, whole, normal_paths, doubtful_paths })
 }
 
 async fn render(dispatch: &Dispatch, replay: Replay, format: Option<TracksFormat>) -> Response {

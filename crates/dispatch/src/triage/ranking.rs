@@ -18,7 +18,7 @@ pub struct PriorityReason {
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct EarlierIncident {
-    id: String,
+    pub id: String,
     #[schema(value_type = String)]
     raised: Timestamp,
 }

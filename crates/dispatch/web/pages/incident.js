@@ -44,7 +44,7 @@ import { noActionsHint } from "./fields.js";
 import { plansOf } from "./plan-form.js";
 import { drawCorridors } from "./plans.js";
 import { Replay } from "./replay.js";
-import { priorityBadge } from "./rows.js";
+import { forgetTick, priorityBadge } from "./rows.js";
 import { muteForm } from "./zones.js";
 
 /** @typedef {import("../dom.js").Child} Child */
@@ -264,8 +264,11 @@ export function incidentPage(main, signal, id) {
   /** @type {Detail | null} */
   let detail = null;
   /** @param {State} [state] none, to add only a note */
-  const decide = (state) =>
-    consume(note, (text) => detail && act(detail.summary, state, text)).finally(refresh);
+  const decide = (state) => {
+    // At once, since its user may go back to the list before the answer comes.
+    if (state) forgetTick(id);
+    return consume(note, (text) => detail && act(detail.summary, state, text)).finally(refresh);
+  };
   const addNote = () => (note.value.trim() ? decide() : note.focus());
   const show = () => {
     if (!detail) return;

@@ -37,14 +37,33 @@ function areInLine([[x0, y0], ...rest]) {
   return arms.every(([x, y]) => Math.abs(x * far[1] - y * far[0]) <= slack);
 }
 
-/** The zone of a name, as the cluster has it now. @param {string} name */
-async function savedZone(name) {
-  /** @type {{features: Zone[]}} */
-  const { features } = await get("/v1/zones");
-  return features.find((zone) => zone.properties.name === name);
+/** @returns {Promise<Zone[]>} */
+export const savedZones = async () => (await get("/v1/zones")).features;
+
+/** @param {Zone[]} zones @param {string} name */
+export const outlineIn = (zones, name) =>
+  zones.find((zone) => zone.properties.name === name)?.geometry;
+
+/** Asks before zones are replaced, and again if one of them has been saved since. */
+export class Consent {
+  /** @type {Map<string, unknown>} The outlines that may be replaced. */
+  #agreed = new Map();
+
+  /** @param {string} question @param {string[]} names @param {Zone[]} zones as they are now */
+  ask(question, names, zones) {
+    const outlines = new Map(zones.map((zone) => [zone.properties.name, zone.geometry]));
+    const news = names.filter((name) => !isSame(this.#agreed.get(name), outlines.get(name)));
+    if (!news.length) return true;
+    const warning = this.#agreed.size ? `A colleague has just saved ${news.join(", ")}. ` : "";
+    news.forEach((name) => this.#agreed.set(name, outlines.get(name)));
+    return confirm(warning + question);
+  }
 }
 
-/** @typedef {{mode: keyof HINTS | "", old: string, steps: Pair[][]}} Work Each step is all the corners, and the first is as the zone was. */
+/**
+ * @typedef {{mode: keyof HINTS | "", old: string, seen?: Zone["geometry"], steps: Pair[][]}} Work
+ * `seen` is the saved outline. Each step is all the corners, and the first is as the zone was.
+ */
 
 export class OutlineEditor {
   /** @type {{value: Work, save: () => void}} */
@@ -83,15 +102,15 @@ export class OutlineEditor {
   edit(zone) {
     if (this.#work.value.steps.length > 1 && !confirm("Drop the outline that you have not saved?"))
       return;
-    const rings = ringsOf(zone);
+    const [rings, { name }] = [ringsOf(zone), zone.properties];
     this.map.fit(rings.flat());
-    if (rings.length > 1) this.#begin("renaming", zone.properties.name, []);
-    else this.#begin("editing", zone.properties.name, rings[0].slice(0, -1));
+    if (rings.length > 1) this.#begin("renaming", name, [], zone.geometry);
+    else this.#begin("editing", name, rings[0].slice(0, -1), zone.geometry);
   }
 
-  /** @param {Work["mode"]} mode @param {string} old @param {Pair[]} corners */
-  #begin(mode, old, corners) {
-    this.#work.value = { mode, old, steps: [corners] };
+  /** @param {Work["mode"]} mode @param {string} old @param {Pair[]} corners @param {Work["seen"]} [seen] */
+  #begin(mode, old, corners, seen) {
+    this.#work.value = { mode, old, seen, steps: [corners] };
     Object.assign(this.#name, { value: old }).dispatchEvent(new Event("input"));
     this.#show();
     if (mode) this.#name.focus();
@@ -150,22 +169,15 @@ export class OutlineEditor {
     if (isReshaped && areInLine(corners))
       throw new Error("Not saved: corners in one line enclose nothing.");
     const checkOld = async () => {
-      const zone = await savedZone(work.old);
-      if (!zone) throw new Error(`Not saved: a colleague has renamed or deleted ${work.old}.`);
-      if (
-        isReshaped &&
-        !isSame(
-          ringsOf(zone).map((ring) => ring.slice(0, -1)),
-          [work.steps[0]],
-        )
-      )
-        throw new Error(`Not saved: a colleague has redrawn ${work.old}. Edit it again.`);
+      const outline = outlineIn(await savedZones(), work.old);
+      if (!outline) throw new Error(`${work.old} has been renamed or deleted meanwhile.`);
+      if (!isSame(outline, work.seen))
+        throw new Error(`${work.old} has been redrawn meanwhile. Look at it, and edit it again.`);
     };
-    let mayReplace = false;
+    const consent = new Consent();
     const checkNew = async () => {
-      if (mayReplace || !(await savedZone(name))) return;
-      mayReplace = confirm(`Replace ${name}?`);
-      if (!mayReplace) throw new Error(`Not saved: there is a zone named ${name}.`);
+      if (!consent.ask(`Replace ${name}?`, [name], await savedZones()))
+        throw new Error(`Not saved: there is a zone named ${name}.`);
     };
     if (work.old && work.old !== name) {
       await amend(() => checkOld().then(() => ["PATCH", zonePath(work.old), { name }]));

@@ -109,31 +109,29 @@ export function planForm(vehicle, map, listed, onSaved) {
     const id = name.value.trim();
     const plan = new Map(await plansOf()).get(id);
     if (plan && id !== opened)
-      throw new Error(`Not saved: ${id} is the plan of ${holders(plan)}. Choose another name.`);
+      throw new Error(
+        `Not saved: ${id} is the plan of ${holders(plan)}. Edit that, or choose another name.`,
+      );
     if (!plan && opened) throw new Error(`Not saved: ${id} has been deleted.`);
     return plan ?? { ...BLANK, vehicles: [vehicle] };
   };
-  let edit = new Edit(bindings, fetchSaved);
-  const followName = () => {
-    const plan = listed(name.value.trim());
-    opened = plan ? name.value.trim() : "";
-    edit.turnTo(plan ?? BLANK);
-    hint.hidden = !plan;
-    hint.textContent = plan ? `This changes the plan of ${holders(plan)}.` : "";
-    tag.sort.options[0].text = plan && plan.vehicles.length > 1 ? "Its vehicles" : ONLY_THIS;
-  };
-  name.oninput = followName;
+  const edit = new Edit(bindings, fetchSaved);
   const draft = remembered(`plan ${vehicle}`, /** @type {Record<string, any> | null} */ (null));
   /** A saved plan's values are not kept, since they would come back as edits over a colleague's. */
   const keepDraft = () => {
     draft.value = opened ? null : { ...valuesOf(bindings), name: name.value };
     draft.save();
   };
-  /** Drops all edits. @param {string} id */
+  /** Drops all edits. @param {string} id of a saved plan, or empty for a new one */
   const begin = (id) => {
-    name.value = id;
-    edit = new Edit(bindings, fetchSaved);
-    followName();
+    const plan = listed(id);
+    opened = plan ? id : "";
+    // Under another name, it would be another plan.
+    Object.assign(name, { value: opened, readOnly: Boolean(plan) });
+    edit.reset(plan ?? BLANK);
+    hint.hidden = !plan;
+    hint.textContent = plan ? `This changes the plan of ${holders(plan)}.` : "";
+    tag.sort.options[0].text = plan && plan.vehicles.length > 1 ? "Its vehicles" : ONLY_THIS;
     Object.assign(draft, { value: null }).save();
   };
   const save = async () => {
@@ -160,9 +158,12 @@ export function planForm(vehicle, map, listed, onSaved) {
       }
       return ["PUT", planPath(id), plan];
     });
+    close();
+    await onSaved(id);
+  };
+  const close = () => {
     element.open = false;
     begin("");
-    await onSaved(id);
   };
   const fields = form(
     "Save plan",
@@ -183,6 +184,7 @@ export function planForm(vehicle, map, listed, onSaved) {
     h("div", "row", field("Longest stop (min)", stop), field("Longest silence (min)", dark)),
     !session.tenant && ZONES.map(([, label], index) => field(label, zones[index])),
   );
+  fields.lastElementChild?.append(button("Cancel", close));
   const element = h("details", { name: "map tool" }, h("summary", {}, "Give it a plan"));
   const pick = (/** @type {Pair} */ place) => redraw([...route, unproject(place)]);
   element.ontoggle = () => {

@@ -1,6 +1,6 @@
 // A vehicle's plans: their list, and their corridors on its map.
 
-import { may, send, session } from "../api.js";
+import { deleteAsShown, may, session } from "../api.js";
 import { button, causeOf, definitions, fill, h, toast } from "../dom.js";
 import { clusterNow } from "../live.js";
 import { project } from "../map/canvas.js";
@@ -54,9 +54,13 @@ export function plansPanel(vehicle, map) {
   const isOwn = (/** @type {string} */ name) => plans.some(([it]) => it === name);
   /** @param {[string, Plan]} entry */
   const card = ([name, plan]) => {
-    const remove = () =>
-      confirm(`Delete ${name}, the plan of ${holders(listed(name) ?? plan)}?`) &&
-      send("DELETE", planPath(name)).then(load).then(loadOthers);
+    const remove = async () => {
+      const shown = listed(name) ?? plan;
+      const read = async () => new Map(await plansOf()).get(name);
+      const question = `Delete ${name}, the plan of ${holders(shown)}?`;
+      await deleteAsShown(planPath(name), question, shown, read);
+      await load().then(loadOthers);
+    };
     const tools = may("dispatch") && [
       button("Edit plan", () => editor.open(name), "small"),
       button("Delete plan", remove, "small"),

@@ -2,7 +2,7 @@
 
 import { json } from "../api.js";
 import { button, causeOf, fill, h, options, tick, toast } from "../dom.js";
-import { clusterNow, on, raisedAt } from "../live.js";
+import { clusterNow, live, on, raisedAt } from "../live.js";
 import { MapView, project } from "../map/canvas.js";
 import { colour, disc, drawZones, hue, label, mark, stroke } from "../map/layers.js";
 import { clock } from "../words.js";
@@ -15,12 +15,14 @@ const LEAD_MS_MAX = 900_000;
 /** A live replay keeps this much. */
 const SPAN_MS_MAX = 3_600_000;
 /** A vehicle that has been silent for longer is not drawn, and its way is not known. */
-const GAP_MS_MAX = 120_000;
+export const GAP_MS_MAX = 120_000;
 /** Fixes this old may still arrive. */
 const OVERLAP_MS = 60_000;
-/** A track with a longer pause may yet be filled by a backlog. Trackers report at least every 30 s. */
-const PAUSE_MS_MAX = 40_000;
-/** Pauses are read again after so many times as long as that last took, or after a minute. */
+/**
+ * A backlog may add fixes at any time, so all that is shown is read again now and then: after so much
+ * of the cluster's time, and after so many times as long as that last took, or a minute.
+ */
+const REREAD_MS = 30_000;
 const REREAD_REST = 10;
 const REREAD_REST_MS_MAX = 60_000;
 const TAIL_MS = 120_000;
@@ -60,19 +62,13 @@ function stretches(times, way) {
   };
 }
 
-/** When the first pause in some tracks begins. @param {Track[]} tracks @param {number} from @param {number} until */
-function firstPause(tracks, from, until) {
-  const starts = tracks.map(({ times }) =>
-    [from, ...times].find((time, at) => (times[at] ?? until) - time > PAUSE_MS_MAX),
-  );
-  return Math.min(...starts.map((it) => it ?? Infinity));
-}
-
 export class Replay {
   /** @type {Track[]} */
   tracks = [];
   /** @type {Pair[][]} */
   normalPaths = [];
+  /** @type {Pair[][]} Those that may have been learned since the alert. */
+  doubtfulPaths = [];
   /** @type {Summary | null} */
   incident = null;
   from = 0;
@@ -88,7 +84,7 @@ export class Replay {
   /** @type {Set<string>} The vehicles that have been added. */
   #added = new Set();
   #frame = 0;
-  /** When the pauses are next read again, by `performance.now()`. */
+  /** When all is next read again, by `performance.now()`. */
   #rereadAt = 0;
   /** What its page has to add to the legend. */
   remark = h("span", { hidden: true });
@@ -145,7 +141,7 @@ export class Replay {
     on("rules", signal, () => this.map.redraw());
   }
 
-  /** @param {number} [from] @param {number} [until] @returns {Promise<{tracks: Track[], normalPaths: Pair[][], from: number, until: number}>} */
+  /** @param {number} [from] @param {number} [until] @returns {Promise<{tracks: Track[], normalPaths: Pair[][], doubtfulPaths: Pair[][], from: number, until: number}>} */
   async #fetch(from, until, path = this.path) {
     const query = { from: from && Math.floor(from), until: until && Math.floor(until) };
     /** @type {{features: ReplayFeature[]}} */
@@ -156,6 +152,7 @@ export class Replay {
     const found = {
       tracks: /** @type {Track[]} */ ([]),
       normalPaths: /** @type {Pair[][]} */ ([]),
+      doubtfulPaths: /** @type {Pair[][]} */ ([]),
       from: query.from ?? 0,
       until: query.until ?? 0,
     };
@@ -165,6 +162,7 @@ export class Replay {
         const { vehicle, times_ms: times, alarms, late_file_lost: mayLack } = about;
         found.tracks.push({ vehicle, times, places, alarms, mayLack });
       } else if (about.role === "normal_path") found.normalPaths.push(places);
+      else if (about.role === "doubtful_path") found.doubtfulPaths.push(places);
       else [found.from, found.until] = [Date.parse(about.from), Date.parse(about.until)];
     }
     for (const vehicle of path === this.path ? this.#added : []) {
@@ -195,7 +193,7 @@ export class Replay {
    * @param {number} [from]
    */
   async load(from) {
-    const [epoch, askedAt] = [++this.#epoch, clusterNow()];
+    const [epoch, askedAt, began] = [++this.#epoch, clusterNow(), performance.now()];
     if (this.incident && !this.incident.ended && this.incident.kind !== "silent") {
       const isOld = askedAt - Date.parse(this.incident.raised) > STEP_MS - LEAD_MS_MAX;
       from ??= isOld ? askedAt - STEP_MS : undefined;
@@ -206,6 +204,7 @@ export class Replay {
     );
     if (epoch !== this.#epoch) return;
     Object.assign(this, found);
+    this.#rest(began);
     this.#isLive = this.until > askedAt - OVERLAP_MS;
     this.#showAll();
     this.#seek(this.until);
@@ -247,16 +246,13 @@ export class Replay {
     if (this.#isLive && clusterNow() - this.until > STEP_MS)
       return this.incident ? this.load() : this.#loadUntil(Infinity);
     const [epoch, began] = [this.#epoch, performance.now()];
-    const pause =
-      began < this.#rereadAt ? Infinity : firstPause(this.tracks, this.from, this.until);
-    const [from, until] = this.#isLive
-      ? [Math.min(pause, this.until - OVERLAP_MS), clusterNow()]
-      : [pause, this.until];
-    if (from === Infinity) return this.#seek(this.time);
+    const rereads = began >= this.#rereadAt;
+    if (!rereads && !this.#isLive) return this.#seek(this.time);
+    const from = rereads ? this.from : this.until - OVERLAP_MS;
+    const until = this.#isLive ? clusterNow() : this.until;
     const shown = this.tracks;
     const found = await this.#fetch(Math.max(from, until - SPAN_MS_MAX), until);
-    const restMs = Math.min(REREAD_REST * (performance.now() - began), REREAD_REST_MS_MAX);
-    if (pause < Infinity) this.#rereadAt = performance.now() + restMs;
+    if (rereads) this.#rest(began);
     // A window that was asked for before this may have come meanwhile.
     if (shown !== this.tracks) return;
     if (epoch !== this.#epoch) return;
@@ -283,6 +279,13 @@ export class Replay {
     this.until = found.until;
     this.#seek(wasAtEnd ? this.until : this.time);
     if (wasSeen && !isSeen() && !this.#follow.checked) this.#showAll();
+  }
+
+  /** Puts off reading all again. @param {number} began when the last such read did */
+  #rest(began) {
+    const restMs = Math.min(REREAD_REST * (performance.now() - began), REREAD_REST_MS_MAX);
+    const gapMs = REREAD_MS / (live.pulse?.charter.clock_speed ?? 1);
+    this.#rereadAt = performance.now() + Math.max(restMs, gapMs);
   }
 
   #hasFixes() {
@@ -355,6 +358,13 @@ export class Replay {
           h("span", "symbol normal"),
           "Normal paths from this origin, as learned by now",
         ),
+      this.doubtfulPaths.length > 0 &&
+        h(
+          "span",
+          {},
+          h("span", "symbol normal doubtful"),
+          "Normal paths near the alert, which may have been learned since",
+        ),
       hasLeaps && h("span", {}, "Dashed: no positions, so the way is unknown"),
       this.remark,
     );
@@ -364,6 +374,9 @@ export class Replay {
   #draw() {
     const { map, tracks, incident } = this;
     stroke(map, this.normalPaths, colour("normal"), 9);
+    map.pen.setLineDash([2, 14]);
+    stroke(map, this.doubtfulPaths, colour("normal"), 9);
+    map.pen.setLineDash([]);
     const ways = tracks.map((track) => wayUntil(track, this.time));
     tracks.forEach(({ times, places }, index) => {
       const { driven, leaps } = stretches(times, places);

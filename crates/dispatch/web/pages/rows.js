@@ -33,7 +33,7 @@ export function priorityBadge({ alert, priority }) {
 /** @param {Summary} incident */
 function description(incident) {
   const { id, state, ended, explanation, reasons, earlier, decision } = incident;
-  const [note, motion] = [incident.last_action, facts(incident).join(" · ")];
+  const [note, motion] = [incident.last_note, facts(incident).join(" · ")];
   const why = reasons.map(({ text }) => explained(text)).join(" · ");
   return [
     h(
@@ -48,14 +48,13 @@ function description(incident) {
     why && h("div", "reasons", why),
     h("div", "quiet", motion),
     decision &&
-      state !== "new" &&
       h(
         "div",
         "line deed",
         `${DEEDS[state]} by ${decision.by}`,
         decision.note && `: ${decision.note}`,
       ),
-    note?.note_only && note.note && h("div", "line deed", `${note.by}: ${note.note}`),
+    note && note.number !== decision?.number && h("div", "line deed", `${note.by}: ${note.note}`),
     h("div", "line quiet", whereabouts(incident)),
   ];
 }
@@ -72,7 +71,10 @@ class Row {
     this.incident = incident;
     const acknowledge = () =>
       act(this.incident, "acknowledged")
-        .then(() => (this.box.checked = false))
+        .then(() => {
+          this.box.checked = false;
+          forgetTick(this.incident.id);
+        })
         .finally(refresh);
     const locate = () => map?.fit([project([this.incident.lon, this.incident.lat])], 2500);
     this.buttons = () => [
@@ -109,6 +111,11 @@ class Row {
  * @type {Map<string, {picked: Summary[], scrolled: number[]}>}
  */
 const left = new Map();
+
+/** Takes an incident's tick from the lists that are not shown. @param {string} id */
+export function forgetTick(id) {
+  left.forEach((list) => (list.picked = list.picked.filter((it) => it.id !== id)));
+}
 
 /** @param {Element | null} element @returns {Element[]} it, and all that hold it */
 const outwards = (element) => (element ? [element, ...outwards(element.parentElement)] : []);

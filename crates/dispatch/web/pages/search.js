@@ -1,13 +1,15 @@
 // Searches all the alerts that are retained.
 
-import { get, isSame, json } from "../api.js";
+import { isSame, json } from "../api.js";
 import { button, causeOf, draft, draftAll, field, fill, form, h, options, refuse } from "../dom.js";
-import { on } from "../live.js";
+import { on, watch } from "../live.js";
 import { KINDS, clock, plural } from "../words.js";
 import { noActionsHint, tagField, timeInput, vehicleLinks } from "./fields.js";
 import { IncidentList } from "./rows.js";
 
 const PAGE_ROWS = 50;
+/** The most that a node describes in one request. */
+const SUMMARIES_MAX = 1000;
 const SEARCH_TIMEOUT_MS = 60_000;
 
 /** @typedef {import("../api.js").Query} Query */
@@ -29,14 +31,16 @@ function joined(first, rest) {
   return [...first, ...rest.filter(({ id }) => !ids.has(id))];
 }
 
-/** An alert of any age is in the list for an hour after an action on it. @param {Query[string]} vehicle */
-async function listedWith(vehicle) {
-  const sections = ["attention", "acknowledged", "muted", "resolved"];
-  /** @type {{incidents: Summary[]}[]} */
-  const pages = await Promise.all(
-    sections.map((section) => get("/v1/incidents", { section, vehicle, limit: 1000 })),
-  );
-  return new Map(pages.flatMap((page) => page.incidents).map((it) => [it.id, it]));
+/** By ID, those of some incidents that may have changed lately. @param {Summary[]} shown */
+async function renewed(shown) {
+  const ids = shown.map(({ id }) => id);
+  /** @type {Summary[]} */
+  const all = [];
+  while (ids.length) {
+    const body = ids.splice(0, SUMMARIES_MAX);
+    all.push(...(await json("/console/summaries", { method: "POST", body, isRead: true })));
+  }
+  return new Map(all.map((it) => [it.id, it]));
 }
 
 /** The results of one search, which a node gives bit by bit. */
@@ -72,6 +76,7 @@ export class Results {
   start(query, patienceMs = Infinity) {
     if (!isSame(query, this.#query)) {
       this.#list.unpick();
+      this.#list.show([], "");
       this.#rows = 0;
     }
     this.#starts++;
@@ -81,16 +86,18 @@ export class Results {
     this.#go(Math.max(this.#rows, PAGE_ROWS));
   }
 
-  /** Reads the latest alerts again, and those of the older ones that somebody has acted on. */
-  async renew() {
-    const starts = this.#starts;
-    const { incidents } = await ask(this.#query);
-    const hasOlder = joined(incidents, this.#found.incidents).length > incidents.length;
-    const listed = await (hasOlder ? listedWith(this.#query.member) : new Map());
-    if (starts !== this.#starts) return;
-    const older = this.#found.incidents.map((it) => listed.get(it.id) ?? it);
-    this.#found.incidents = joined(incidents, older);
-    if (this.#isPaused) this.#pause();
+  /** Keeps the rows current. @param {AbortSignal} signal @param {boolean} takesNew alerts too */
+  follow(signal, takesNew) {
+    const renew = async () => {
+      const starts = this.#starts;
+      const latest = takesNew ? (await ask(this.#query)).incidents : [];
+      const known = await renewed(joined(latest, this.#found.incidents).slice(latest.length));
+      if (starts !== this.#starts) return;
+      const older = this.#found.incidents.map((it) => known.get(it.id) ?? it);
+      this.#found.incidents = joined(latest, older);
+      if (this.#isPaused) this.#pause();
+    };
+    watch(signal, (pulse) => pulse.revision, renew);
   }
 
   #show() {
@@ -124,8 +131,10 @@ export class Results {
     const page = await ask(this.#query, this.#found.next ?? undefined).catch(Error);
     if (run !== this.#run) return;
     if (page instanceof Error) {
+      // Rows that an earlier search has left would pass for this one's result.
+      this.#list.show(this.#found.incidents, "", true);
       const again = button("Try again", () => this.#go(wanted), "small");
-      return fill(this.#foot, h("span", "problem", causeOf(page)), again);
+      return fill(this.#foot, h("span", "problem", `The search failed: ${causeOf(page)}`), again);
     }
     const incidents = joined(this.#found.incidents, page.incidents);
     this.#found = { ...page, incidents };
@@ -185,4 +194,5 @@ export function searchPage(main, signal, asked) {
   );
   main.append(h("div", "page", card, h("section", "card flush", results.element)));
   search();
+  results.follow(signal, false);
 }

@@ -5,12 +5,13 @@ import {
   button,
   chip,
   definitions,
-  download,
+  exported,
   field,
   fill,
   form,
   h,
   refuse,
+  saveAs,
   tick,
   toast,
 } from "../dom.js";
@@ -20,7 +21,7 @@ import { clock, motionWords, span, whereabouts } from "../words.js";
 import { readOnlyHint, timeInput } from "./fields.js";
 import { nearbyPanel } from "./nearby.js";
 import { plansPanel } from "./plans.js";
-import { Replay } from "./replay.js";
+import { GAP_MS_MAX, Replay } from "./replay.js";
 import { Results } from "./search.js";
 
 /** How long its alerts are searched for before the dispatcher is asked whether to go further back. */
@@ -54,16 +55,16 @@ function heading(
   { vehicle, tags, watched_by, last_fix: fix, unseen_since, motion, zones },
   refusal,
 ) {
-  const age = fix && span(clusterNow() - Date.parse(fix.time));
+  const ageMs = clusterNow() - Date.parse(fix?.time ?? "");
   const unseen = unseen_since
     ? `Not since ${clock(unseen_since)}. Looking further back…`
     : "No position of it is retained";
   return [
     h("h1", {}, vehicle, tags.watched && chip("Watched", "warn")),
     definitions([
-      ["Last seen", fix ? `${clock(fix.time)}, ${age} ago` : unseen],
+      ["Last seen", fix ? `${clock(fix.time)}, ${span(ageMs)} ago` : unseen],
       ["Place", fix && whereabouts({ ...fix, zones })],
-      ["Moving", motion && motionWords(motion).join(", ")],
+      [ageMs > GAP_MS_MAX ? "When last seen" : "Moving", motion && motionWords(motion).join(", ")],
       ["Watched by", watched_by && WATCHERS[watched_by]],
       ["Owner", tags.owner],
       ["Cargo", tags.cargo],
@@ -100,13 +101,15 @@ function tagsForm(vehicle, refresh) {
   };
 }
 
-/** An export has its late rows last. @param {Blob} csv of one vehicle, whose second column is the time */
-async function inTimeOrder(csv) {
-  const [head, ...lines] = (await csv.text()).match(/(?:"[^"]*"|[^"\n])*\n/g) ?? [""];
+/** An export has its late rows last. @param {Blob[]} files as CSV, whose second column is the time */
+async function inTimeOrder(files) {
+  const texts = await Promise.all(files.map((csv) => csv.text()));
+  const tables = texts.map((text) => text.match(/(?:"[^"]*"|[^"\n])*\n/g) ?? [""]);
+  const [head, lines] = [tables[0][0], tables.flatMap((table) => table.slice(1))];
   const timeOf = (/** @type {string} */ line) => line.replace(/"[^"]*"/g, "").split(",")[1];
   const rows = lines.map((line) => ({ line, time: Number(timeOf(line)) }));
   rows.sort((a, b) => a.time - b.time);
-  return new Blob([head, ...rows.map(({ line }) => line)], { type: csv.type });
+  return new Blob([head, ...rows.map(({ line }) => line)], { type: files[0].type });
 }
 
 /** @type {Page} */
@@ -134,19 +137,20 @@ export function vehiclePage(main, signal, vehicle) {
   };
   const refresh = watch(signal, (pulse) => pulse.published, load);
   results.start({ member: vehicle }, SEARCH_MS);
-  watch(
-    signal,
-    (pulse) => pulse.revision,
-    () => results.renew(),
-  );
+  results.follow(signal, true);
   const showTrack = () => {
     const time = new Date(from.value).getTime();
     return time > clusterNow() ? refuse(from, "That time has not come yet.") : replay.load(time);
   };
-  const save = () => {
+  /** Saves all the tracks that the replay shows. */
+  const save = async () => {
     const [from, until] = [replay.from, replay.until].map(Math.floor);
-    const query = { vehicle, from, until, by: "time", late: "true" };
-    return download("/v1/export", query, `${vehicle}.csv`, inTimeOrder);
+    const files = [];
+    for (const shown of new Set([vehicle, ...replay.tracks.map((it) => it.vehicle)]))
+      files.push(
+        await exported("/v1/export", { vehicle: shown, from, until, by: "time", late: "true" }),
+      );
+    saveAs(`${vehicle}.csv`, await inTimeOrder(files));
   };
   const bar = h(
     "div",

@@ -1,6 +1,6 @@
 // The webhooks: their progress, and a form that adds or edits one.
 
-import { Refusal, amend, get, json, send } from "../api.js";
+import { Refusal, amend, deleteAsShown, get, json, send } from "../api.js";
 import {
   button,
   chip,
@@ -33,13 +33,19 @@ const tests = new Map();
 /** @param {string} name */
 const webhookPath = (name) => `/v1/webhooks/${encodeURIComponent(name)}`;
 
+/** What admins have set, without the progress. @param {Webhook | undefined} webhook */
+const setUp = (webhook) => webhook && [webhook.url, webhook.filter];
+
 /** @param {Webhook} webhook @param {() => void} refresh @param {(name: string) => void} edit */
 function webhookRow(webhook, refresh, edit) {
   const { name, url, filter, lag_slices, delivered, problem, lost_slices } = webhook;
   const standing = JSON.stringify([name, url, delivered]);
   const testProblem = tests.get(standing);
+  const read = async () => setUp((await savedWebhooks()).find((it) => it.name === name));
   const remove = () =>
-    confirm(`Delete the webhook ${name}?`) && send("DELETE", webhookPath(name)).then(refresh);
+    deleteAsShown(webhookPath(name), `Delete the webhook ${name}?`, setUp(webhook), read).finally(
+      refresh,
+    );
   const test = async () => {
     const path = `${webhookPath(name)}/test`;
     const { problem } = await json(path, { method: "POST", timeoutMs: TEST_TIMEOUT_MS });
@@ -66,7 +72,7 @@ function webhookRow(webhook, refresh, edit) {
     ...(filter.min_priority ? [`priority ${filter.min_priority} or more`] : []),
     ...filter.zones.map((zone) => `in ${zone}`),
   ].join(", ");
-  return tableRow([
+  const row = tableRow([
     [name, h("div", "quiet", url), h("div", "quiet", sends)],
     [
       state,
@@ -82,6 +88,9 @@ function webhookRow(webhook, refresh, edit) {
       button("Delete", remove, "small"),
     ),
   ]);
+  // A row that looks the same is kept, and its buttons with it.
+  row.dataset.key = JSON.stringify(setUp(webhook));
+  return row;
 }
 
 /** @returns {Promise<Webhook[]>} */

@@ -1,6 +1,16 @@
 // Zones, drawn on the map or read from GeoJSON, the mutes in force, and the vehicles' tags.
 
-import { Refusal, json, may, ownName, send, withRules } from "../api.js";
+import {
+  Refusal,
+  Unanswered,
+  deleteAsShown,
+  get,
+  json,
+  may,
+  ownName,
+  send,
+  withRules,
+} from "../api.js";
 import {
   button,
   causeOf,
@@ -8,6 +18,7 @@ import {
   consume,
   download,
   draft,
+  draftAll,
   field,
   filePicker,
   fill,
@@ -21,7 +32,7 @@ import { ringsOf } from "../map/layers.js";
 import { TrafficMap } from "../map/traffic.js";
 import { number, plural, some, span } from "../words.js";
 import { readOnlyHint, tagField } from "./fields.js";
-import { OutlineEditor, zonePath } from "./outline.js";
+import { Consent, OutlineEditor, outlineIn, savedZones, zonePath } from "./outline.js";
 
 const ROWS_MAX = 100;
 const IMPORT_TIMEOUT_MS = 120_000;
@@ -64,14 +75,21 @@ function newMute(signal) {
     vehicles.disabled = list.hidden = what.value !== VEHICLES;
     tagged.disabled = tagged.hidden = what.value !== TAG;
   };
-  what.onchange = show;
+  let chosen = VEHICLES;
+  what.oninput = () => {
+    chosen = what.value;
+    show();
+  };
+  const asChoice = { read: () => chosen, write: (/** @type {string} */ it) => (chosen = it) };
+  draftAll("mute-what", what, { what: asChoice });
+  draftAll("mute-tag", tag.element, { tag });
   on("rules", signal, () => {
-    const chosen = what.options.length ? what.value : VEHICLES;
     const names = live.zones.map(({ properties }) => properties.name);
     const isGone = ![VEHICLES, TAG, ...names].includes(chosen);
     fill(
       what,
-      isGone && options([["", "That zone is gone. Choose again"]]),
+      isGone &&
+        options([["", live.hasRules ? "That zone is gone. Choose again" : "Reading the zones…"]]),
       options([
         [VEHICLES, "Some vehicles"],
         [TAG, "All that have a tag"],
@@ -81,11 +99,17 @@ function newMute(signal) {
     what.value = isGone ? "" : chosen;
     show();
   });
-  const listed = () =>
-    vehicles.value
+  const listed = () => {
+    const ids = vehicles.value
       .split(/[\n\t,;]/)
       .map((line) => line.trim())
       .filter(Boolean);
+    // An ID may hold spaces, so only its user knows.
+    const spaced = ids.filter((id) => /\s/.test(id));
+    if (spaced.length && !confirm(`Is each of these lines one vehicle?\n\n${spaced.join("\n")}`))
+      throw new Error("Not muted: put commas between the vehicles.");
+    return ids;
+  };
   const target = () =>
     what.value === VEHICLES
       ? { vehicles: listed() }
@@ -108,17 +132,16 @@ async function importZones(file) {
       timeoutMs: IMPORT_TIMEOUT_MS,
       ifRules,
     });
-  const agreed = new Set();
+  const consent = new Consent();
   /** @param {string[]} taken */
-  const mayReplace = (taken) => {
-    const isNews = taken.some((zone) => !agreed.has(zone));
-    taken.forEach((zone) => agreed.add(zone));
-    return !isNews || confirm(`Replace ${plural(taken.length, "zone")}?\n\n${taken.join("\n")}`);
+  const mayReplace = async (taken) => {
+    const question = `Replace ${plural(taken.length, "zone")}?\n\n${taken.join("\n")}`;
+    return consent.ask(question, taken, await savedZones());
   };
   const answer = await withRules((ifRules) =>
-    post().catch((error) => {
+    post().catch(async (error) => {
       if (!(error instanceof Refusal && error.body.taken)) throw error;
-      return mayReplace(error.body.taken) && post("true", ifRules);
+      return (await mayReplace(error.body.taken)) && post("true", ifRules);
     }),
   );
   if (answer === null) toast("Imported the zones");
@@ -127,10 +150,29 @@ async function importZones(file) {
   toast(`Imported ${plural(answer.saved, "zone")}${answer.skipped ? skipped : ""}`);
 }
 
-/** @param {File} file */
-async function importTags(file) {
+/** Asks whether an import may take these tags away. @param {TagsReplaced} replaced */
+function mayReplaceTags({ watches, words, first }) {
+  const deeds = [
+    watches && `ends the watch on ${plural(watches, "vehicle")}`,
+    words && `replaces ${plural(words, "tag")} of owner or cargo`,
+  ];
+  const more = watches + words - first.length;
+  const list = [...first, ...(more ? [`and ${number(more)} more`] : [])].join("\n");
+  return confirm(`This file ${deeds.filter(Boolean).join(", and ")}. Import it?\n\n${list}`);
+}
+
+/** @param {File} file @param {string} if_replaces what its user has agreed to @returns {Promise<void>} */
+async function importTags(file, if_replaces = "none") {
   const options = { method: "POST", body: file, type: "text/csv", timeoutMs: IMPORT_TIMEOUT_MS };
-  const answer = await json("/v1/tags", options);
+  let answer;
+  try {
+    answer = await json("/v1/tags", { ...options, query: { if_replaces } });
+  } catch (error) {
+    if (!(error instanceof Refusal && error.body.replaced)) throw error;
+    const { replaced } = error.body;
+    if (!replaced.first.length || mayReplaceTags(replaced)) await importTags(file, replaced.digest);
+    return;
+  }
   if (!answer) return toast("Imported the tags");
   const { rows, tagged, watched } = answer;
   const now = `${plural(tagged, "vehicle")} tagged, ${number(watched)} watched`;
@@ -154,7 +196,9 @@ export function tagTools() {
 function zoneTools(map) {
   /** @param {File} file */
   const read = (file) =>
-    importZones(file).catch((error) => toast(`Nothing imported: ${causeOf(error)}`, true));
+    importZones(file).catch((error) => {
+      throw error instanceof Unanswered ? error : new Error(`Nothing imported: ${causeOf(error)}`);
+    });
   const starters = h(
     "div",
     "row",
@@ -173,8 +217,19 @@ function zoneTools(map) {
 function zoneRow(zone, map, isMuted, editor) {
   const { name } = zone.properties;
   const current = () => live.zones.find((it) => it.properties.name === name) ?? zone;
+  /** @param {Zone[]} zones @param {Mute[]} mutes */
+  const doomed = (zones, mutes) => {
+    const outline = outlineIn(zones, name);
+    const own = mutes.filter((it) => it.zone === name && Date.parse(it.until) > clusterNow());
+    return outline && [outline, own.map(({ id }) => id)];
+  };
   const remove = () =>
-    confirm(`Delete the zone ${name} and its mutes?`) && send("DELETE", zonePath(name));
+    deleteAsShown(
+      zonePath(name),
+      `Delete the zone ${name} and its mutes?`,
+      doomed(live.zones, live.mutes),
+      async () => doomed(await savedZones(), (await get("/v1/mutes")).mutes),
+    );
   const locate = button("Map", () => map.fit(ringsOf(current()).flat()), "small");
   return h(
     "li",

@@ -79,8 +79,13 @@ fn the_csv_dates_no_alarm_before_it_was_sent() {
     let id = told(359, 1).incident;
     let detail = board.detail(&id, board.get(&id).unwrap(), &[]);
     let whole = convoy_service::WholeTracks { tracks: Vec::new(), may_lack_late: false };
-    let replay =
-        crate::incidents::export::Replay { detail, window: 0..1, whole, normal_paths: Vec::new() };
+    let replay = crate::incidents::export::Replay {
+        detail,
+        window: 0..1,
+        whole,
+        normal_paths: Vec::new(),
+        doubtful_paths: Vec::new(),
+    };
     let csv = String::from_utf8(replay.csv()).unwrap();
     let of_sos =
         Vec::from_iter(csv.lines().filter(|it| it.ends_with(",sos") || it.contains(",raised,")));
