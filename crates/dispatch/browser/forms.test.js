@@ -2,17 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import {
-  Cluster,
-  Fleet,
-  PORT,
-  eventually,
-  five,
-  handsOn,
-  openBrowser,
-  square,
-  stillOpen,
-} from "./support.js";
+import { Cluster, Fleet, PORT, eventually, five, handsOn, openBrowser, square } from "./support.js";
 
 const cluster = new Cluster();
 after(async () => {
@@ -39,17 +29,15 @@ async function pick(...places) {
   for (const [x, y] of places) await page.locator("canvas").click({ position: { x, y } });
 }
 
-test("open C31: an alert that ended before any console was opened has its speed", async () => {
+test("an alert that ended before any console was opened has its speed", async () => {
   const { id, slice } = await eventually("it has ended", async () =>
     (await cluster.feed()).find((it) => it.type === "group.ended"),
   );
   const published = async () => (await cluster.ask("GET", "/v1/status")).published;
-  await eventually("triage would not go so far back", async () => (await published()) > slice + 19);
+  await eventually("that is over three minutes ago", async () => (await published()) > slice + 19);
   await visit(url);
   await page.getByRole("link", { name: "Convoy of 5" }).first().waitFor();
-  const opened = await published();
-  await eventually("triage has had time", async () => (await published()) > opened + 1);
-  stillOpen("C31", (await cluster.ask("GET", `/v1/incidents/${id}`)).summary.motion);
+  assert((await cluster.ask("GET", `/v1/incidents/${id}`)).summary.motion);
 });
 
 test("an incident's exports have its priority, reasons, motion and times", async () => {

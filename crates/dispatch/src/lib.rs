@@ -230,7 +230,7 @@ impl Dispatch {
     /// Keeps the board current while it is wanted, and delivers webhooks while this node is the
     /// coordinator. It never returns; drop it to stop.
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(board::follow(self.clone()), self.coordinate(), triage::report_use(&self));
+        tokio::join!(board::follow(self.clone()), self.coordinate());
     }
 
     /// Does the coordinator's duties, whenever this node is that.

@@ -41,8 +41,6 @@ fn a_lost_partitions_groups_end_on_the_board_in_triage_and_in_the_list() {
         let start = |index| tokio::spawn(Dispatch::new(cluster.node(index).unwrap()).run());
         let (mut duties, desk) = ([0, 1, 2].map(start), Dispatch::new(node.clone()));
         tokio::spawn(crate::board::follow(desk.clone()));
-        desk.triage.want();
-        crate::triage::report_use(&desk).await;
         tokio::spawn(drive(cluster.clone()));
         sleep(seconds(40.0)).await;
         let open = |board: &Board| {

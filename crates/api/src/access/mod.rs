@@ -95,7 +95,6 @@ impl Access {
         request.extensions_mut().insert(identity);
         let answer = async {
             let Some(tenant) = tenant else { return next.run(request).await };
-            api.feed.expect_tenants();
             Box::pin(api.quotas.answer(tenant, request, next)).await.into_response()
         };
         let mut response = match (refusal, revoked) {

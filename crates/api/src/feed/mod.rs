@@ -50,7 +50,6 @@ const WAIT_S_MAX: f64 = 60.0;
 pub struct Feed {
     /// By whether they have the events of triage, and so wait for it, and whether they are for tenants.
     sources: HashMap<(bool, bool), Arc<Source>>,
-    triage: Option<Arc<dyn TriageFeed>>,
     compression: Arc<Lane>,
     pub followers: Places,
 }
@@ -71,12 +70,7 @@ impl Feed {
                 Source::new(service.clone(), told.clone(), dealing, limits.alert_bytes_max);
             sources.insert((told.is_some(), deals), source);
         }
-        Self { sources, triage, compression, followers }
-    }
-
-    /// Their feeds need triage to have seen who has left each group.
-    pub fn expect_tenants(&self) {
-        self.triage.iter().for_each(|it| it.want());
+        Self { sources, compression, followers }
     }
 }
 

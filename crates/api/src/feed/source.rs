@@ -88,9 +88,6 @@ pub struct Triaged {
 }
 
 pub trait TriageFeed: Send + Sync {
-    /// Has triage begin, if it has not.
-    fn want(&self);
-
     /// [`Service::groups`], made from earlier ones if their file is lost. `NotFound` if they cannot be.
     fn groups(&self, slice: Slice) -> BoxFuture<'_, Result<Arc<Roster>>>;
 

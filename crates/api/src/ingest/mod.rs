@@ -12,18 +12,17 @@ mod upload;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use convoy_core::{FixBatch, Millis, Verdict};
+use convoy_core::{Millis, Verdict};
 use convoy_formats::body::Parsed;
 use convoy_service::{Code, IngestAnswer, Ingested, Refusal, ServiceError};
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::Instant;
 
-use crate::{Api, ApiError, Lane, Limits, Places, Tenant};
+use crate::{Api, ApiError, Lane, Limits, Places};
 use alarms::Rescue;
 use upload::Received;
 
@@ -41,7 +40,6 @@ pub struct Gateway {
     refusals: refusals::Memory,
     pub unreadable_rows: Counter,
     pub lost_alarms: Counter,
-    has_met_tenant: AtomicBool,
 }
 
 impl Gateway {
@@ -54,19 +52,8 @@ impl Gateway {
             refusals: refusals::Memory::default(),
             unreadable_rows: Counter::default(),
             lost_alarms: Counter::default(),
-            has_met_tenant: AtomicBool::default(),
             limits,
         }
-    }
-
-    /// The service may send for a tenant long before that reads its feed, or even has a token.
-    fn meets_first_tenant(&self, fixes: &FixBatch) -> bool {
-        let is_tenants = |id: &[u8]| {
-            id.contains(&b':') && str::from_utf8(id).is_ok_and(|it| Tenant::name_in(it).is_some())
-        };
-        !self.has_met_tenant.load(Relaxed)
-            && fixes.iter().any(|(vehicle, _)| is_tenants(vehicle))
-            && !self.has_met_tenant.swap(true, Relaxed)
     }
 }
 
@@ -131,9 +118,6 @@ async fn save_as(
         return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
     }
     charge.add(rows * ANSWER_BYTES_PER_ROW)?;
-    if gateway.meets_first_tenant(&parsed.fixes) {
-        api.feed.expect_tenants();
-    }
 
     let ingested = match parsed.fixes.is_empty() {
         true => {

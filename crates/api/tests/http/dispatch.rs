@@ -65,13 +65,11 @@ async fn a_node_that_has_only_its_own_clock_stores_no_time() {
 }
 
 #[tokio::test]
-async fn a_look_at_the_console_starts_triage_and_needs_no_time() {
+async fn triage_begins_unasked_and_the_list_needs_no_time() {
     let node = Node::open().await;
     node.fake.script.lock().lacks_the_time = true;
-    tokio::time::sleep(Duration::from_millis(300)).await;
-    assert_eq!(node.triaged(), None);
-    json(node.get("/v1/incidents"), 200).await;
     until(|| node.triaged().is_some()).await;
+    json(node.get("/v1/incidents"), 200).await;
 }
 
 #[tokio::test]

@@ -268,14 +268,6 @@ async fn a_tenants_webhook_gets_the_end_of_a_group_that_has_parked_even_after_a_
     assert_eq!([&told[0]["id"], &told[1]["id"]], [&told[2]["id"], &told[3]["id"]]);
 }
 
-#[tokio::test]
-async fn the_first_position_of_a_tenants_vehicle_starts_triage() {
-    let (node, [ingest, ..]) = with_tokens().await;
-    let fix = node.get("/v1/osmand?id=a::1&lat=52.5&lon=13.4").bearer_auth(ingest);
-    assert_eq!(crate::status(fix).await, 200);
-    crate::until(|| node.fake.script.lock().records.contains_key("dispatch-used")).await;
-}
-
 /// What a tenant is told of a vehicle's return to a group that it left long before triage began.
 async fn return_after_triage_began(retained_from: Slice) -> Value {
     let (node, [.., admin]) = with_tokens().await;

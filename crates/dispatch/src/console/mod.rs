@@ -129,7 +129,6 @@ async fn pulse(
     Params(query): Params<PulseQuery>,
 ) -> std::result::Result<Response, ApiError> {
     let _place = dispatch.pulses.take(1)?;
-    dispatch.triage.want();
     // The status comes first, so that asking for it never delays an alert by much.
     let renewed = dispatch.status.renew(&*dispatch.service).await;
     let status =

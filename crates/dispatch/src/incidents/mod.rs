@@ -83,7 +83,6 @@ pub async fn list(
     let (offset, limit) = (query.offset.unwrap_or(0), page_limit(query.limit, 100, 1000)?);
     let filter = filter(query.kind, query.zone, query.vehicle, query.tag);
     learn_zone(&dispatch, &filter).await?;
-    dispatch.triage.want();
     let section = query.section.unwrap_or_default();
     let listing = Listing { filter, section, offset, limit };
     let viewer = dispatch.viewer(caller.tenant).await?;

@@ -199,7 +199,6 @@ pub async fn get(
 
 pub async fn page(dispatch: &Dispatch, query: SearchQuery) -> Result<SearchPage, ApiError> {
     let (limit, began) = (page_limit(query.limit, 100, 1000)?, Instant::now());
-    dispatch.triage.want();
     let _place = dispatch.searches.take(1)?;
     let status = dispatch.service.status().await?;
     let (settings, published, retained) =

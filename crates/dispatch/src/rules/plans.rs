@@ -322,7 +322,6 @@ pub async fn put(
         saving(rules, &name, &new, judged_ms, now_ms)
     };
     super::change(&dispatch, logged, |rules| in_words(rules, &name), plan).await?;
-    dispatch.triage.want();
     Ok(StatusCode::NO_CONTENT)
 }
 

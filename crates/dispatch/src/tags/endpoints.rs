@@ -89,7 +89,6 @@ pub async fn post(
         TagsSaved { rows: edits.count(), tagged, watched }
     };
     let saved = dispatch.bulk.run(count).await;
-    dispatch.triage.want();
     board::show_own_change(&dispatch).await;
     Ok(Json(saved).into_response())
 }

@@ -31,7 +31,7 @@ const FEED_WAIT: Duration = Duration::from_secs(10);
 const MEETINGS_WAIT: Duration = Duration::from_millis(250);
 /// While it catches up, it commits this often, so that alerts go out meanwhile.
 const COMMIT_GAP: Duration = Duration::from_millis(500);
-/// New triage begins this far back, so that it has the slice in which it was first wanted.
+/// New triage begins this far back, so that it has the slices that were published before it could.
 const HEAD_START_MS: Millis = 180_000;
 /// So much of a stop is taken slice by slice, which ends its groups and its alerts of alarms.
 const STOP_TAKEN_MS: Millis = 660_000;

@@ -31,7 +31,6 @@ pub struct Marks(Mutex<BTreeMap<(u64, Slice), u64>>);
 
 impl Dispatch {
     async fn triaged(&self, after: Slice, through: Slice) -> Result<Triaged> {
-        self.triage.want();
         let service = &*self.service;
         for _ in 0..POLLS {
             match checkpoint::span(service).await?.filter(|it| *it.end() > after) {
@@ -116,10 +115,6 @@ impl TriageFeed for Dispatch {
 
     fn bridge_loss(&self, after: Slice) -> BoxFuture<'_, Result<FeedPage>> {
         crate::losses::feed(self, after, Duration::ZERO).boxed()
-    }
-
-    fn want(&self) {
-        self.triage.want();
     }
 
     fn page(&self, after: Slice, through: Slice) -> BoxFuture<'_, Result<Triaged>> {

@@ -2,8 +2,8 @@
 //!
 //! It gives the machine each published slice, fetches the evidence that it asks for, and commits its
 //! entries together with its state. Boards, searches and webhooks read those entries. Nothing here
-//! decides an alert, and publishing never waits for it. It begins once a cluster has dispatchers,
-//! tenants, webhooks or tags, so one that only serves the feed pays nothing for it.
+//! decides an alert, and publishing never waits for it. It runs whether or not anybody looks,
+//! since what it finds cannot be made up for later.
 
 mod checkpoint;
 mod departures;
@@ -28,17 +28,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_core::Slice;
-use convoy_service::{Report, Result, Service};
+use convoy_service::{Report, Result};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use self::driver::Driver;
-use crate::tags::Tags;
-use crate::{Dispatch, store, webhooks};
+use crate::Dispatch;
 
-/// It exists once somebody has used the console or its requests.
-const USED_KEY: &str = "dispatch-used";
 const IDLE_GAP: Duration = Duration::from_secs(1);
 const RETRY_GAP: Duration = Duration::from_millis(200);
 /// Triage has stopped if it has left this many slices, and finished none for [`STOPPED_AFTER`].
@@ -51,35 +48,14 @@ pub struct Shared {
     done: watch::Sender<Slice>,
     /// The alerts that have been foreseen last.
     pub urgent: watch::Sender<Vec<convoy_triage::Assessment>>,
-    used: Notify,
     marks: feed::Marks,
 }
 
 impl Shared {
-    /// Notes that somebody depends on triage.
-    pub fn want(&self) {
-        self.used.notify_one();
-    }
-
     /// On the coordinator, waits until triage has finished a slice. Returns the last that it has.
     pub async fn reach(&self, slice: Slice) -> Slice {
         *self.done.subscribe().wait_for(|done| *done >= slice).await.expect("the sender is here")
     }
-}
-
-/// Run by every node.
-pub async fn report_use(dispatch: &Dispatch) {
-    dispatch.triage.used.notified().await;
-    while dispatch.service.change_records(vec![store::put(USED_KEY, &())]).await.is_err() {
-        sleep(IDLE_GAP).await;
-    }
-}
-
-async fn is_wanted(service: &dyn Service) -> Result<bool> {
-    Ok(store::get::<()>(service, USED_KEY).await?.is_some()
-        || !service.records(crate::rules::plans::PREFIX, None, 1).await?.is_empty()
-        || Tags::head(service).await?.0 > 0
-        || !webhooks::endpoints::all(service).await?.is_empty())
 }
 
 /// When triage began or last came further, and why it has failed since.
@@ -88,10 +64,6 @@ type Pulse = Mutex<(Instant, Option<String>)>;
 /// Run by the coordinator.
 pub async fn run(dispatch: &Arc<Dispatch>) {
     dispatch.service.report(Report::TriageStopped(None));
-    let mut gap = RETRY_GAP;
-    while is_wanted(&*dispatch.service).await.inspect(|_| gap = IDLE_GAP) != Ok(true) {
-        sleep(gap).await;
-    }
     let pulse = Pulse::new((Instant::now(), None));
     let work = async {
         loop {

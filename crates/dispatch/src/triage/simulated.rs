@@ -288,7 +288,6 @@ fn an_alarm_is_told_at_once_if_its_watch_began_since_the_last_close() {
         let cluster = Cluster::found(seed, 3).await;
         let (node, settings) = (cluster.node(0).unwrap(), cluster.charter().settings);
         let desk = Dispatch::new(node.clone());
-        node.change_records(vec![store::put(super::USED_KEY, &())]).await.unwrap();
         let _duties = Vec::from_iter((0..3).map(|index| start_dispatch(&cluster, index)));
         pass(&cluster, 90).await;
         let slice = settings.closed_at(cluster.now_ms()) + 2;

@@ -240,7 +240,6 @@ async fn commit(
     blank: Option<Endpoint>,
 ) -> Result<Json<WebhookSecret>, ApiError> {
     change.check()?;
-    dispatch.triage.want();
     let service = &*dispatch.service;
     let now = Cursor::after_slice(service.published().await?);
     if let Some(after) = change.after {

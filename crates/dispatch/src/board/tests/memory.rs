@@ -102,10 +102,7 @@ impl Memory {
             }
         });
         if triages {
-            dispatch.triage.want();
-            tasks.spawn(async move {
-                tokio::join!(crate::triage::report_use(&ranked), crate::triage::run(&ranked));
-            });
+            tasks.spawn(async move { crate::triage::run(&ranked).await });
         }
         Node { dispatch, _tasks: tasks }
     }
