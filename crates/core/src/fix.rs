@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::geo::{LAT_E7_MAX, LON_E7_MAX};
 use crate::time::{LATE_AGE_MS_MAX, TIME_END_MS};
-use crate::{Alarms, Millis, Point};
+use crate::{Alarms, DeliveryId, Millis, Point};
 
 /// A vehicle's ID: opaque text, ordered by its bytes.
 pub type Vehicle = compact_str::CompactString;
@@ -74,6 +74,13 @@ impl Fix {
     /// The stand-in for an alarm's time that lacks its zone, from that time as if it were in UTC.
     pub fn zoneless_ms(local_ms: Millis) -> Millis {
         1 + local_ms.rem_euclid(8 * 3_600_000)
+    }
+
+    /// Its alarms, with the ID of a source's row of this number. A source that uses a number again for a
+    /// row of another time hides nothing.
+    pub fn alarms_sent_by(&self, source: &[u8], number: u64) -> Alarms {
+        let source = [source, &self.time_ms.to_le_bytes()].concat();
+        self.alarms.delivered_as(DeliveryId::new(&source, number))
     }
 
     pub fn is_unplaced(&self) -> bool {

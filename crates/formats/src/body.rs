@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::hash::{BuildHasher, Hasher};
 
-use convoy_core::{Fix, FixBatch, Vehicle};
+use convoy_core::{Alarms, Fix, FixBatch, Vehicle};
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 
@@ -80,6 +80,23 @@ impl Parsed {
         fixes.chain(
             alarms.filter_map(|(row, id, fix)| Some((id?.as_bytes(), fix.ok()?, row as u32))),
         )
+    }
+
+    pub fn has_alarms(&self) -> bool {
+        self.fixes.has_alarms() || !self.refused_alarms.is_empty()
+    }
+
+    /// Gives each row [to send](Self::to_send) that has alarms those that `change` makes of its number,
+    /// vehicle and fix.
+    pub fn change_alarms(&mut self, mut change: impl FnMut(usize, &[u8], &Fix) -> Alarms) {
+        let indexes = &self.indexes;
+        self.fixes.change_alarms(|place, id, fix| change(indexes[place] as usize, id, fix));
+        for (row, stranded) in &mut self.refused_alarms {
+            let at = self.refused.binary_search_by_key(row, |it| it.0).expect("it is refused");
+            if let (Some(vehicle), Ok(fix)) = (&self.refused_vehicles[at], stranded) {
+                fix.alarms = change(*row, vehicle.as_bytes(), fix);
+            }
+        }
     }
 
     /// Of the fixes that give one vehicle several positions at one time, puts the smallest (lat, lon)

@@ -6,6 +6,7 @@
 mod alarms;
 pub mod positions;
 pub mod refusals;
+mod repeats;
 pub mod stream;
 pub mod trackers;
 mod upload;
@@ -97,11 +98,15 @@ async fn save_as(
     render: impl FnOnce(IngestAnswer, &Parsed) -> Vec<u8> + Send + 'static,
 ) -> Result<Bytes, ApiError> {
     let (gateway, started) = (&api.gateway, Instant::now());
-    let (bytes, tenant) = (body.len(), origin.tenant.clone());
+    let bytes = body.len();
     let parse = move || {
         let mut parsed = parse(&body)?;
-        if let Some(tenant) = tenant {
+        if let Some(tenant) = &origin.tenant {
             parsed = tenant.claim(parsed);
+        }
+        if parsed.has_alarms() {
+            origin.request_key.iter().for_each(|key| repeats::identify(&mut parsed, key, &body));
+            repeats::mark_backlogs(&mut parsed);
         }
         parsed.put_winners_first();
         Ok::<_, ApiError>(parsed)

@@ -108,7 +108,7 @@ enum Instant {
 /// Send positions
 ///
 /// Each row has its own fate, so a bad row is listed in a 200 and costs no other. Sending a row
-/// again is always safe. The body may have `Content-Encoding: gzip`.
+/// again is always safe, and with the same `Idempotency-Key` its alarm is not raised again. The body may have `Content-Encoding: gzip`.
 #[utoipa::path(post, path = "/v1/positions", operation_id = "send", tag = "positions",
     params(ReadQuery),
     request_body(content(

@@ -76,6 +76,8 @@ pub struct Origin {
     token: String,
     host: u64,
     pub tenant: Option<Tenant>,
+    /// Its `Idempotency-Key`, if it has one, and then its query.
+    pub request_key: Option<Vec<u8>>,
 }
 
 impl Origin {
@@ -114,6 +116,8 @@ impl FromRequest<Arc<Api>> for Upload {
             "gzip" | "x-gzip" => true,
             _ => return Err(unsupported("Content-Encoding must be gzip, or left out")),
         };
+        let key = parts.headers.get("idempotency-key").filter(|it| !it.is_empty());
+        let query = parts.uri.query().unwrap_or_default();
         let peer = parts.extensions.get::<ConnectInfo<SocketAddr>>().map(|peer| peer.ip());
         Ok(Self {
             media_type: first_word(&parts.headers, header::CONTENT_TYPE),
@@ -127,6 +131,7 @@ impl FromRequest<Arc<Api>> for Upload {
                     .unwrap_or_default(),
                 host: BuildHasherDefault::<DefaultHasher>::default().hash_one(peer),
                 tenant: caller.tenant,
+                request_key: key.map(|it| [it.as_bytes(), b"?", query.as_bytes()].concat()),
             },
             body,
         })
@@ -134,8 +139,9 @@ impl FromRequest<Arc<Api>> for Upload {
 }
 
 impl Upload {
+    /// For a stream, whose frames are no retries of its request.
     pub fn into_source(self) -> Arc<Origin> {
-        self.origin.into()
+        Origin { request_key: None, ..self.origin }.into()
     }
 
     /// Waits for admission, then reads and unpacks the body, which may have up to `bytes_max` both

@@ -135,3 +135,25 @@ async fn wherever_a_request_has_an_alarm_it_is_stored_or_said_to_be_lost() {
         assert_eq!(fate, (is_stored, !is_stored), "{body}: {answer}");
     }
 }
+
+#[tokio::test]
+async fn the_tries_of_one_request_give_its_alarm_one_id_and_a_backlog_marks_it_old() {
+    let node = Node::open().await;
+    let send = async |key: &str, rows: &[(i64, &str)]| {
+        let line =
+            |(after_s, alarm): &(i64, _)| format!("a,{},50,8,{alarm}\n", 1_780_300_800 + after_s);
+        let body =
+            "vehicle,time,lat,lon,alarm\n".to_owned() + &String::from_iter(rows.iter().map(line));
+        json(node.post("/v1/positions", "text/csv", body).header("idempotency-key", key), 200)
+            .await;
+        let saved = std::mem::take(&mut node.fake.script.lock().saved);
+        saved.fixes.iter().map(|it| it.1.alarms).find(|it| !it.is_empty()).unwrap()
+    };
+    let (first, again) = (send("k", &[(0, "sos")]).await, send("k", &[(0, "sos")]).await);
+    assert!(first.delivery().is_some() && first.delivery() == again.delivery() && !first.is_old());
+    assert_ne!(send("other", &[(0, "sos")]).await.delivery(), first.delivery());
+    assert_ne!(send("k", &[(1, "sos")]).await.delivery(), first.delivery());
+    assert_eq!(send("", &[(0, "sos")]).await.delivery(), None);
+    assert!(send("", &[(0, "sos"), (10, ""), (600, "")]).await.is_old());
+    assert!(!send("", &[(-10, ""), (0, "sos"), (600, "")]).await.is_old());
+}

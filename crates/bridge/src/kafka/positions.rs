@@ -56,7 +56,12 @@ impl Intake<'_> {
             let ConsumerRecord { topic, partition, offset, value, .. } = &records[at];
             let message = (topic.as_bytes(), values[at]);
             let mut add = |rows| self.offsets.add((topic, *partition), *offset, rows, is_of_gap);
-            let mut push = |vehicle: &[u8], fix: Fix, tag: u64, index: u32| {
+            let mut push = |vehicle: &[u8], mut fix: Fix, tag: u64, index: u32| {
+                if !fix.alarms.is_empty() {
+                    // The timestamp tells a record from that of a topic which was deleted and made anew.
+                    let source = format!("{topic} {partition} {} {index}", records[at].timestamp);
+                    fix.alarms = fix.alarms_sent_by(source.as_bytes(), *offset as u64);
+                }
                 let redated = self.dating.redate(&fix, &records[at], now_ms);
                 if redated.is_some() && !is_stranded(&fix) {
                     let id = str::from_utf8(vehicle).ok();

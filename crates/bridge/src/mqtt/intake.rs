@@ -9,7 +9,9 @@ use rumqttc::v5::mqttbytes::v5::Publish;
 use tokio::sync::watch;
 
 use super::TopicOptions;
+use super::deliveries::{self, Deliveries};
 use super::spool::{Segment, Spool};
+use crate::BridgeOptions;
 use crate::payload::{INDEX_BITS, PayloadOptions};
 use crate::record::{Line, Recorder, is_news};
 
@@ -31,6 +33,7 @@ pub(crate) struct Intake {
     pub recorder: Recorder,
     payload: PayloadOptions,
     spool: Spool,
+    deliveries: Deliveries,
     messages: BTreeMap<Serial, Unsettled>,
     count: Serial,
     /// Those that the sender has yet to get.
@@ -39,16 +42,21 @@ pub(crate) struct Intake {
 }
 
 impl Intake {
-    pub fn new(sender: Sender, payload: PayloadOptions, recorder: Recorder, spool: Spool) -> Self {
+    pub fn new(sender: Sender, options: &BridgeOptions, recorder: Recorder, spool: Spool) -> Self {
         let (messages, count, rows, settled) = Default::default();
-        Self { sender, recorder, payload, spool, messages, count, rows, settled }
+        let payload = options.payload.clone();
+        let deliveries = Deliveries::new(options.broker.client_id.clone());
+        Self { sender, recorder, payload, spool, deliveries, messages, count, rows, settled }
     }
 
     /// Takes up what an earlier run has left in the spool.
     pub fn resume(&mut self, topics: &TopicOptions) -> anyhow::Result<()> {
         for path in self.spool.left_over()? {
             let Some((segment, messages)) = self.spool.adopt(&path, topics)? else { continue };
-            messages.iter().for_each(|message| _ = self.take(message, Some(segment)));
+            for message in &messages {
+                let parsed = self.payload.read(&message.topic, &message.payload);
+                self.add(message, parsed, Some(segment));
+            }
             self.flush()?;
         }
         Ok(())
@@ -58,9 +66,20 @@ impl Intake {
         self.settled.subscribe()
     }
 
-    pub fn take(&mut self, message: &Publish, segment: Option<Segment>) -> Serial {
-        self.count += 1;
+    /// Takes a message from the broker.
+    pub fn take(&mut self, message: &mut Publish) -> Serial {
         let parsed = self.payload.read(&message.topic, &message.payload);
+        if parsed.has_alarms() {
+            self.deliveries.identify(message);
+        }
+        self.add(message, parsed, None)
+    }
+
+    fn add(&mut self, message: &Publish, mut parsed: Parsed, segment: Option<Segment>) -> Serial {
+        self.count += 1;
+        if let Some(source) = deliveries::source(message) {
+            parsed.change_alarms(|row, _, fix| deliveries::alarms(source, row, fix));
+        }
         for line in Line::all_unread((&message.topic, &message.payload), &parsed) {
             self.recorder.add(&line);
         }

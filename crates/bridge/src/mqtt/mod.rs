@@ -5,6 +5,7 @@
 
 mod broker;
 mod claim;
+mod deliveries;
 mod intake;
 mod owner;
 mod session;
@@ -51,7 +52,7 @@ impl Bridge {
         let (answered, receipts) = mpsc::unbounded_channel();
         let sender =
             Sender::observed(cluster, SendOptions::default(), move |it| _ = answered.send(it));
-        let intake = Intake::new(sender, options.payload.clone(), recorder, spool).into();
+        let intake = Intake::new(sender, &options, recorder, spool).into();
         Ok(Self { options, intake, receipts: receipts.into() })
     }
 

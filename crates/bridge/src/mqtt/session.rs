@@ -179,13 +179,13 @@ impl Session<'_> {
                 }
                 eprintln!("subscribed to {}", Vec::from_iter(topics.wanted()).join(", "));
             }
-            Packet::Publish(message) => {
+            Packet::Publish(mut message) => {
                 if message.qos == QoS::AtMostOnce && !std::mem::replace(&mut self.has_warned, true)
                 {
                     eprintln!("a message was published at QoS 0; the broker never resends those");
                 }
                 let is_wanted = topics.covers(&message.topic);
-                let serial = is_wanted.then(|| self.intake.borrow_mut().take(&message, None));
+                let serial = is_wanted.then(|| self.intake.borrow_mut().take(&mut message));
                 self.window.add(message, serial);
             }
             Packet::Disconnect(notice) => {

@@ -12,10 +12,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use bytes::{Buf, BufMut, BytesMut};
 use rumqttc::v5::mqttbytes::QoS;
-use rumqttc::v5::mqttbytes::v5::{Packet, Publish};
+use rumqttc::v5::mqttbytes::v5::{Packet, Publish, PublishProperties};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::TopicOptions;
+use super::deliveries::source;
 use super::owner::Owner;
 use crate::record::sync_folder;
 
@@ -82,9 +83,14 @@ fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
     fs::read_dir(folder)?.map(|it| Ok(it?.path())).collect()
 }
 
-fn encode(topic: &[u8], payload: &[u8], to: &mut Vec<u8>) {
+/// `source` is what [`super::deliveries`] has made of it.
+fn encode(topic: &[u8], payload: &[u8], source: Option<&[u8]>, to: &mut Vec<u8>) {
     let (topic, mut packet) = (String::from_utf8_lossy(topic), BytesMut::new());
-    let message = Publish::new(topic, QoS::AtMostOnce, payload.to_vec(), None);
+    let properties = source.map(|it| PublishProperties {
+        correlation_data: Some(it.to_vec().into()),
+        ..Default::default()
+    });
+    let message = Publish::new(topic, QoS::AtMostOnce, payload.to_vec(), properties);
     message.write(&mut packet).expect("it came in such a packet");
     to.put_u32_le(packet.len() as u32);
     to.put_u64_le(xxh3_64(&packet));
@@ -204,7 +210,7 @@ impl Spool {
     ) -> Option<Segment> {
         let (count, mut bytes) = (messages.len(), Vec::new());
         let folder = self.folder.clone().filter(|_| count > 0)?;
-        messages.for_each(|it| encode(&it.topic, &it.payload, &mut bytes));
+        messages.for_each(|it| encode(&it.topic, &it.payload, source(it), &mut bytes));
         let written = self.write(&folder, &bytes, count);
         if let (Err(error), false) = (&written, self.is_failing) {
             eprintln!(
@@ -237,7 +243,7 @@ impl Spool {
         let file = File::create_new(&path)?;
         file.try_lock()?;
         let segment = self.hold(path, file, 0);
-        encode(Owner::TOPIC, &serde_json::to_vec(&self.owner)?, &mut head);
+        encode(Owner::TOPIC, &serde_json::to_vec(&self.owner)?, None, &mut head);
         (&self.files[&segment].file).write_all(&head)?;
         folder.canonicalize()?.ancestors().try_for_each(sync_folder)?;
         Ok(segment)

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use bytes::BytesMut;
 use clap::Parser;
 use convoy_client::{ClientError, Event, Line};
+use convoy_core::DeliveryId;
 use convoy_service::stream::{Answer, BEAT, NodeState, Notice};
 use convoy_service::{Code, IngestAnswer, Refusal};
 use futures::FutureExt;
@@ -14,6 +15,7 @@ use futures::future::BoxFuture;
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::{Packet, Publish};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
 
@@ -31,6 +33,8 @@ struct Flags {
 struct Cluster {
     urls: &'static [&'static str],
     saved: Arc<Mutex<BTreeSet<Vec<u8>>>>,
+    /// Of each alarm that it has been sent, whatever it answered.
+    deliveries: Arc<Mutex<BTreeSet<DeliveryId>>>,
 }
 
 impl Transport for Cluster {
@@ -39,7 +43,7 @@ impl Transport for Cluster {
     }
 
     fn dial(&self, _: usize, _: SendOptions, mut line: Line) -> BoxFuture<'static, ClientError> {
-        let (Self { urls, saved }, mut frame) = (self.clone(), 0);
+        let (Self { urls, saved, deliveries }, mut frame) = (self.clone(), 0);
         let serve = async move {
             if urls == ["down"] {
                 return ClientError::unanswered("down", "connection refused");
@@ -50,7 +54,8 @@ impl Transport for Cluster {
                 (line.report)(Event::Notice(Notice::Received(frame)));
                 let Ok(Some(rows)) = timeout(BEAT, line.frames.recv()).await else { continue };
                 let mut answer = IngestAnswer::default();
-                for (index, (vehicle, ..)) in rows.iter().enumerate() {
+                for (index, (vehicle, fix, _)) in rows.iter().enumerate() {
+                    deliveries.lock().unwrap().extend(fix.alarms.delivery());
                     if vehicle.starts_with(b"stuck") && !urls.contains(&"sound") {
                         answer.refused.push(Refusal::new(index, Code::PutOff, String::new()));
                     } else {
@@ -134,10 +139,17 @@ async fn run(
     spool: Option<&Path>,
     script: impl AsyncFnOnce(Listener),
 ) -> Result<usize> {
+    run_on(Cluster { urls, ..Cluster::default() }, spool, script).await
+}
+
+async fn run_on(
+    cluster: Cluster,
+    spool: Option<&Path>,
+    script: impl AsyncFnOnce(Listener),
+) -> Result<usize> {
     let spool = spool.map_or("--no-spool".into(), |it| format!("--spool={}", it.display()));
     let flags = Flags::parse_from(["bridge", "--broker=mqtt://broker", "--topic=t", &spool]);
-    let (cluster, (dialled, sockets)) =
-        (Cluster { urls, ..Cluster::default() }, mpsc::unbounded_channel());
+    let (dialled, sockets) = mpsc::unbounded_channel();
     let bridge = Bridge::new(flags.options, &"mqtt://broker".parse()?, cluster.clone())?;
     let dial = async || {
         let (near, far) = duplex(1 << 10);
@@ -347,4 +359,64 @@ async fn a_running_bridge_outlasts_a_spool_that_cannot_be_listed() {
         assert_eq!(peer.acknowledged(1, Duration::ZERO).await, [1]);
     };
     assert_eq!(run(&["sound"], Some(&spool), script).await.unwrap(), 1);
+}
+
+/// A tracker without a clock or a position sends the same bytes for each press.
+fn press(pkid: u16, dup: bool, retain: bool) -> BytesMut {
+    let (mut bytes, payload) = (BytesMut::new(), r#"{"vehicle":"stuck","alarm":"sos"}"#);
+    let message = Publish::new("t", QoS::AtLeastOnce, payload, None);
+    Publish { pkid, dup, retain, ..message }.write(&mut bytes).unwrap();
+    bytes
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_press_has_one_delivery_id_through_any_retries_cuts_and_restarts() {
+    for seed in 0..40_u64 {
+        let mut rolls = (0_u64..).map(|it| xxh3_64(format!("{seed} {it}").as_bytes()));
+        let mut roll = |sides: u64| rolls.next().unwrap() % sides;
+        let (folder, cluster) = (tempfile::tempdir().unwrap(), Cluster::default());
+        let (mut presses, mut unacknowledged) = (0, BTreeSet::new());
+        for is_last in [false, false, false, true] {
+            let urls: &[_] = if is_last || roll(2) == 0 { &["sound"] } else { &["full"] };
+            let script = async |mut listener: Listener| {
+                for cuts_left in (0..=roll(3)).rev() {
+                    let mut peer = listener.accept(RESUMED).await;
+                    let again = Vec::from_iter(unacknowledged.iter().map(|it| (*it, true)));
+                    let new = Vec::from_iter((presses + 1..).take(roll(4) as usize));
+                    presses += new.len() as u16;
+                    unacknowledged.extend(&new);
+                    for (pkid, dup) in again.into_iter().chain(new.iter().map(|it| (*it, false))) {
+                        peer.socket.write_all(&press(pkid, dup, false)).await.unwrap();
+                    }
+                    let seconds = if is_last && cuts_left == 0 { 60 } else { roll(15) };
+                    for pkid in peer.acknowledged(seconds, Duration::ZERO).await {
+                        // An acknowledgement may be lost.
+                        unacknowledged.retain(|it| *it != pkid || roll(3) == 0);
+                    }
+                    // Two quick cuts in a row would look like a rival for its client ID.
+                    if cuts_left > 0 {
+                        peer.acknowledged(11, Duration::ZERO).await;
+                    }
+                }
+            };
+            run_on(Cluster { urls, ..cluster.clone() }, Some(folder.path()), script).await.unwrap();
+        }
+        assert_eq!(cluster.deliveries.lock().unwrap().len(), usize::from(presses), "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_number_that_is_used_again_is_a_new_press_and_a_retained_message_is_not() {
+    for (retain, expected) in [(false, 3), (true, 1)] {
+        let cluster = Cluster { urls: &["sound"], ..Cluster::default() };
+        let script = async |mut listener: Listener| {
+            let mut peer = listener.accept(ACCEPTED).await;
+            for _ in 0..3 {
+                peer.socket.write_all(&press(1, false, retain)).await.unwrap();
+                assert_eq!(peer.acknowledged(1, Duration::ZERO).await, [1]);
+            }
+        };
+        run_on(cluster.clone(), None, script).await.unwrap();
+        assert_eq!(cluster.deliveries.lock().unwrap().len(), expected);
+    }
 }

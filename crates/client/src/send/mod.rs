@@ -1,7 +1,8 @@
 //! Sends fixes until each is stored or refused for good. `journal/one-sender.md` has the reasons.
 //!
 //! The outbox decides everything, and a [`Transport`] carries frames and notices. The [`Sender`]
-//! joins the two. Sending a fix twice is harmless, so whatever has no answer can go to another node.
+//! joins the two. Sending a fix twice is harmless, and each alarm gets an ID that its retries share. So
+//! whatever has no answer can go to another node.
 
 mod connection;
 mod outbox;
@@ -13,7 +14,9 @@ mod tally;
 mod transport;
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use convoy_core::FixBatch;
@@ -96,6 +99,8 @@ struct Shared {
     added: Notify,
     /// Rows have been settled, and their receipts observed.
     answered: Notify,
+    /// It starts at random, so that two senders' numbers differ.
+    next_alarm: AtomicU64,
 }
 
 /// Clones share their rows and their tally. Sending ends when the last is dropped.
@@ -117,8 +122,9 @@ impl Sender {
         observe: impl FnMut(Receipt) + Send + 'static,
     ) -> Self {
         let outbox = Mutex::new(Outbox::new(transport.urls(), options, Instant::now()));
-        let shared =
-            Arc::new(Shared { options, outbox, added: Notify::new(), answered: Notify::new() });
+        let (added, answered) = Default::default();
+        let next_alarm = RandomState::new().hash_one(()).into();
+        let shared = Arc::new(Shared { options, outbox, added, answered, next_alarm });
         let task = tokio::spawn(run(shared.clone(), transport, observe));
         Self { shared, _task: Arc::new(AbortOnDropHandle::new(task)) }
     }
@@ -139,7 +145,8 @@ impl Sender {
 
     /// Like [`Self::send`], for a file's fixes. Of several positions of one vehicle at one time, the
     /// smallest (lat, lon) is settled before the others go, so it wins as in `scan`.
-    pub async fn send_winners_first(&self, fixes: FixBatch) -> Result<(), ClientError> {
+    pub async fn send_winners_first(&self, mut fixes: FixBatch) -> Result<(), ClientError> {
+        self.identify_alarms(&mut fixes);
         let (winners, rivals) = rivals::split(fixes);
         let (winners, rivals) = (Rows::new(winners, 0), Rows::new(rivals, 0));
         self.until(|outbox| outbox.weight < WEIGHT_MAX).await?;
@@ -162,10 +169,17 @@ impl Sender {
     }
 
     /// Takes rows in any case, from a caller that has seen [`Self::has_room`].
-    pub fn add(&self, rows: Rows) -> Result<(), ClientError> {
+    pub fn add(&self, mut rows: Rows) -> Result<(), ClientError> {
+        self.identify_alarms(&mut rows.fixes);
         self.shared.outbox.lock().add(rows, Instant::now());
         self.shared.added.notify_one();
         self.check()
+    }
+
+    /// A caller that can send a row again after its own restart has given it an ID, which stays.
+    fn identify_alarms(&self, fixes: &mut FixBatch) {
+        let number = || self.shared.next_alarm.fetch_add(1, Relaxed);
+        fixes.change_alarms(|_, _, fix| fix.alarms_sent_by(b"sender", number()));
     }
 
     /// Gives up the rows that are not settled, and counts them as unsent. A node may have saved some.
