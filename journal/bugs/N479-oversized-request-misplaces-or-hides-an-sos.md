@@ -1,6 +1,6 @@
 # N479: a tracker's request of over 1 MiB misdates or hides its SOS
 
-State: open. No fix has been built.
+State: fixed. See [alarms-at-the-door](../alarms-at-the-door.md).
 
 **Found by** an independent tester (a model). It is what N437's fix has left. Release 0.6.0 loses all such alarms without a word.
 
@@ -9,4 +9,4 @@ One in a form body, in an object or in an indented list gets no `alarm_lost`.
 
 **Cause.** `within_limits` and `refuse` read the query alone. `alarms_in` knows only `"alarm":"name"`, and a list's first item on the same line.
 
-**Expected failure.** `tests/known-bugs/open/N479-*.py`.
+**Test.** `tests/known-bugs/cluster/fixed/N479-*.py`.

@@ -361,9 +361,10 @@ async fn a_running_bridge_outlasts_a_spool_that_cannot_be_listed() {
     assert_eq!(run(&["sound"], Some(&spool), script).await.unwrap(), 1);
 }
 
-/// A tracker without a clock or a position sends the same bytes for each press.
+/// A parked tracker whose clock was never set sends the same bytes for each press.
 fn press(pkid: u16, dup: bool, retain: bool) -> BytesMut {
-    let (mut bytes, payload) = (BytesMut::new(), r#"{"vehicle":"stuck","alarm":"sos"}"#);
+    let payload = r#"{"vehicle":"stuck","time":946684800,"lat":50,"lon":10,"alarm":"sos"}"#;
+    let mut bytes = BytesMut::new();
     let message = Publish::new("t", QoS::AtLeastOnce, payload, None);
     Publish { pkid, dup, retain, ..message }.write(&mut bytes).unwrap();
     bytes
