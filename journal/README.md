@@ -120,6 +120,7 @@ found it, its cause, the fix and what that cost.
 | [tails-by-their-way](tails-by-their-way.md) | Telling a tail from a town's other traffic. |
 | [tenants](tenants.md) | One door for tenants, tokens and sign-in. |
 | [testing-tenants-kafka-sign-in](testing-tenants-kafka-sign-in.md) | Those three jobs, done from the manual alone. |
+| [console-says-what-is-true](console-says-what-is-true.md) | Confirmations that cover only what was seen, lost answers, stale pages and exports, and triage from the start. |
 | [changes-in-the-log](changes-in-the-log.md) | Logging every change with what it replaced, two lost saves of tags, and nine faults in the console. |
 | [standing-groups](standing-groups.md) | Judging a standing group again when its members or its place change. |
 | [whole-lives](whole-lives.md) | Deciding an incident's state from its whole life, the same on every node. |

@@ -67,5 +67,3 @@ The test checks that a path by the alert is drawn; the five cases were not run a
 
 Alerts that ended before had no speed or priority. It now runs from the start, and the record, the calls and the ingest path's
 look for tenants that woke it are gone.
-
-COST

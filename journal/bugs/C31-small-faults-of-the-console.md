@@ -1,6 +1,6 @@
 # C31: small faults of the console
 
-State: partly fixed
+State: fixed. The open part below went when [triage came to run from the start](../console-says-what-is-true.md).
 
 **Found by** an independent tester (a model), on the console of 0.6.0, in a browser.
 

@@ -176,12 +176,16 @@ test("a search refuses a mistyped year and a reversed range at the field", async
   }
 });
 
-test("a webhook that has failed its test says so in its row", async () => {
+test("a webhook that has failed its test says so in its row, also after a reload", async () => {
   const filter = { tags: ["owner:nobody"] };
   await cluster.ask("PUT", "/v1/webhooks/deaf", { url: `${url}/nowhere`, filter });
   await visit(`${url}/#/settings`);
   await click("Test");
   await page.getByText("Failed its test").waitFor();
+  await page.reload();
+  await page.getByText("Failed its test").waitFor();
+  await cluster.ask("PATCH", "/v1/webhooks/deaf", { url: `${url}/elsewhere` });
+  await page.getByText("Failed its test").waitFor({ state: "detached" });
 });
 
 test("the cluster's page soon stops vouching for a node that hangs", async () => {

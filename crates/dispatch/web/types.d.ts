@@ -261,6 +261,7 @@ interface Webhook {
   lag_slices: number;
   delivered: number;
   problem: string | null;
+  test_problem: string | null;
   lost_slices: number;
 }
 

@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 use super::endpoints::{self, Endpoint, PARALLEL_PREFIX, PREFIX};
 use super::policy::Filter;
 use super::send::{Sender, is_loopback, new_secret};
-use super::state;
+use super::{state, trial};
 use crate::input::{Named, check_length, check_name};
 use crate::rules::zones;
 use crate::tags::Tag;
@@ -308,7 +308,8 @@ pub async fn test(
 ) -> Result<Json<WebhookTrial>, ApiError> {
     let service = &*dispatch.service;
     let endpoint = store::get::<Endpoint>(service, &format!("{PREFIX}{name}")).await?;
-    let sender = endpoint.ok_or_else(unknown)?.value.sender().map_err(ApiError::bad_request)?;
+    let endpoint = endpoint.ok_or_else(unknown)?.value;
+    let sender = endpoint.sender().map_err(ApiError::bad_request)?;
     if service.descent().await?.is_drill {
         let problem = "this cluster is a drill, and sends nothing until `convoy admin take-over`";
         return Ok(Json(WebhookTrial { problem: Some(problem.into()) }));
@@ -318,7 +319,9 @@ pub async fn test(
     let body =
         serde_json::json!({ "type": "test", "timestamp": timestamp, "data": { "webhook": name } });
     let failure = sender.post(&id, body.to_string().as_bytes()).await.err();
-    Ok(Json(WebhookTrial { problem: failure.map(|failure| failure.cause) }))
+    let problem = failure.map(|failure| failure.cause);
+    trial::note(service, &name, endpoint.url, problem.clone()).await?;
+    Ok(Json(WebhookTrial { problem }))
 }
 
 /// Delete a webhook
@@ -339,7 +342,7 @@ pub async fn delete(
         let old = store::get(service, &format!("{PREFIX}{name}")).await?.ok_or_else(unknown)?;
         let mut changes = state::restart(service, &name, None).await?;
         changes.extend([PREFIX, PARALLEL_PREFIX].map(|it| store::remove(format!("{it}{name}"))));
-        changes.push(rules.guard());
+        changes.extend([trial::forget(&name), rules.guard()]);
         Ok((changes, in_words(&old.value), ()))
     };
     let logged = Change::new(caller.name, service.stamp_ms().await?, "webhook.deleted", &name);

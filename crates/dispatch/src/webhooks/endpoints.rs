@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 use super::policy::Filter;
 use super::send::Sender;
 use super::state::{PROGRESS_PREFIX, Progress};
+use super::trial::{self, FailedTrial};
 use crate::Shared;
 use crate::store::{self, Stored};
 
@@ -107,6 +108,8 @@ pub struct Webhook {
     delivered: u64,
     /// Why the next message is not getting through.
     problem: Option<String>,
+    /// Why its latest test failed, until its URL changes or a message gets through.
+    test_problem: Option<String>,
     /// Slices that retention deleted before they could be delivered.
     lost_slices: i64,
 }
@@ -127,9 +130,12 @@ pub async fn list(
     let (endpoints, published) = (all(service).await?, service.published().await?);
     let progress = store::all::<Progress>(service, PROGRESS_PREFIX).await?;
     let parallel = store::all::<u8>(service, PARALLEL_PREFIX).await?;
+    let trials = store::all::<FailedTrial>(service, trial::PREFIX).await?;
     let webhooks = endpoints.into_iter().filter_map(|Stored { name, value, .. }| {
         let progress = &progress.iter().find(|it| it.name == name)?.value;
+        let trial = trials.iter().find(|it| it.name == name);
         Some(Webhook {
+            test_problem: trial.and_then(|it| it.value.problem(&value.url, progress)),
             url: value.url,
             filter: value.filter,
             has_ca: value.ca.is_some(),

@@ -20,6 +20,7 @@ mod runner;
 mod send;
 mod state;
 pub mod tenants;
+mod trial;
 mod voided;
 
 use std::collections::HashMap;

@@ -27,9 +27,6 @@ const ALERT_KINDS = ["convoy", "route", "pace", "silent", "guard"];
 /** A receiver has 15 s to answer. */
 const TEST_TIMEOUT_MS = 25_000;
 
-/** @type {Map<string, string | null>} Why a test failed. That holds until the URL changes, or a message gets through. */
-const tests = new Map();
-
 /** @param {string} name */
 const webhookPath = (name) => `/v1/webhooks/${encodeURIComponent(name)}`;
 
@@ -38,9 +35,7 @@ const setUp = (webhook) => webhook && [webhook.url, webhook.filter];
 
 /** @param {Webhook} webhook @param {() => void} refresh @param {(name: string) => void} edit */
 function webhookRow(webhook, refresh, edit) {
-  const { name, url, filter, lag_slices, delivered, problem, lost_slices } = webhook;
-  const standing = JSON.stringify([name, url, delivered]);
-  const testProblem = tests.get(standing);
+  const { name, url, filter, lag_slices, delivered, problem, test_problem, lost_slices } = webhook;
   const read = async () => setUp((await savedWebhooks()).find((it) => it.name === name));
   const remove = () =>
     deleteAsShown(webhookPath(name), `Delete the webhook ${name}?`, setUp(webhook), read).finally(
@@ -49,7 +44,6 @@ function webhookRow(webhook, refresh, edit) {
   const test = async () => {
     const path = `${webhookPath(name)}/test`;
     const { problem } = await json(path, { method: "POST", timeoutMs: TEST_TIMEOUT_MS });
-    tests.set(standing, problem);
     refresh();
     toast(
       problem ? `The test failed: ${problem}` : `${name} took the test message`,
@@ -59,7 +53,7 @@ function webhookRow(webhook, refresh, edit) {
   const behind = `${plural(lag_slices, "slice")} behind`;
   const state = problem
     ? chip(`Failing, ${behind}`, "bad")
-    : testProblem
+    : test_problem
       ? chip("Failed its test", "bad")
       : lag_slices > LAG_SLICES_OK
         ? chip(behind, "warn")
@@ -77,7 +71,7 @@ function webhookRow(webhook, refresh, edit) {
     [
       state,
       lost_slices > 0 && chip(`${plural(lost_slices, "slice")} lost to retention`, "bad"),
-      h("div", "quiet", problem || testProblem),
+      h("div", "quiet", problem || test_problem),
     ],
     number(delivered),
     h(
