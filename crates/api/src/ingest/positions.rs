@@ -80,20 +80,31 @@ pub(super) fn choice<T: ValueEnum>(name: &str, text: Option<String>) -> Result<O
     text.map(|text| T::from_str(&text, false).map_err(unknown)).transpose()
 }
 
+/// A row without its time or place is refused as `invalid`, but its alarm is still kept and raised.
 #[derive(utoipa::ToSchema)]
 #[expect(dead_code, reason = "it is only described")]
 struct Position {
     #[schema(example = "truck-17")]
     vehicle: String,
-    time: Instant,
+    time: Option<Instant>,
     #[schema(example = 52.52)]
-    lat: f64,
+    lat: Option<f64>,
     #[schema(example = 13.405)]
-    lon: f64,
+    lon: Option<f64>,
     /// In m/s.
     speed: Option<f64>,
     /// In degrees from north.
     heading: Option<f64>,
+    /// The tracker's alarms, such as `sos` or `powerCut`, with commas between.
+    alarm: Option<String>,
+    /// In metres. Past `accuracy_m_max`, the position is refused.
+    accuracy: Option<f64>,
+    /// False refuses the position.
+    valid: Option<bool>,
+    /// True refuses the position, as one from cell towers.
+    approximate: Option<bool>,
+    /// Under `satellites_min`, the position is refused, unless it has an `accuracy` or is `valid`.
+    satellites: Option<u32>,
 }
 
 /// RFC 3339, Unix seconds or Unix milliseconds.

@@ -4,6 +4,7 @@ mod access;
 mod budget;
 mod catching_up;
 mod changes;
+mod described;
 mod dispatch;
 mod fake;
 mod feed;
@@ -51,11 +52,16 @@ async fn status(request: RequestBuilder) -> u16 {
 /// The JSON of an answer, which must have this status.
 async fn json(request: RequestBuilder, status: u16) -> Value {
     let response = request.send().await.unwrap();
+    let url = response.url().clone();
     let retryable = matches!(status, 429 | 503);
     let got = (response.status().as_u16(), response.headers().contains_key("retry-after"));
     let text = response.text().await.unwrap();
     assert_eq!(got, (status, retryable), "{text}");
-    serde_json::from_str(&text).unwrap()
+    let answer = serde_json::from_str(&text).unwrap();
+    if status == 200 && url.path() == "/v1/alerts" {
+        described::check_page(&answer);
+    }
+    answer
 }
 
 async fn until(condition: impl Fn() -> bool) {
