@@ -45,7 +45,15 @@ pub(crate) struct Issued {
     version: Arc<RwLock<(u64, u64)>>,
     /// When the last finished read began, and whether it succeeded.
     read: watch::Sender<Option<(Instant, bool)>>,
-    lease_ends: parking_lot::Mutex<Option<Instant>>,
+    lease: parking_lot::Mutex<Option<Lease>>,
+}
+
+/// When the last read that succeeded began.
+#[derive(Clone, Copy)]
+struct Lease {
+    began: Instant,
+    /// By [`Issued::real_ms`].
+    began_ms: i64,
 }
 
 async fn head(service: &dyn Service) -> convoy_service::Result<u64> {
@@ -64,9 +72,8 @@ pub(super) async fn all(service: &dyn Service) -> convoy_service::Result<Vec<Ent
 
 impl Issued {
     pub fn new(service: Arc<dyn Service>) -> Arc<Self> {
-        let (list, (provider, version, read, lease_ends)) =
-            (List::new(Vec::new()), Default::default());
-        let issued = Arc::new(Self { service, list, provider, version, read, lease_ends });
+        let (list, (provider, version, read, lease)) = (List::new(Vec::new()), Default::default());
+        let issued = Arc::new(Self { service, list, provider, version, read, lease });
         tokio::spawn(Self::keep_fresh(Arc::downgrade(&issued)));
         issued
     }
@@ -82,8 +89,22 @@ impl Issued {
         }
     }
 
+    /// The cluster's word for the real time. Unlike an [`Instant`], it goes on while this machine sleeps.
+    fn real_ms(&self) -> i64 {
+        let now_ms = self.service.now_ms();
+        self.service.charter().map_or(now_ms, |charter| charter.real_ms(now_ms))
+    }
+
+    /// For how long this machine has slept since the lease began.
+    fn slept(&self) -> Duration {
+        let Some(lease) = *self.lease.lock() else { return Duration::ZERO };
+        let passed = Duration::from_millis((self.real_ms() - lease.began_ms).max(0) as u64);
+        passed.saturating_sub(lease.began.elapsed())
+    }
+
     pub(super) fn check_lease(&self) -> convoy_service::Result<()> {
-        (Some(Instant::now()) < *self.lease_ends.lock()).then_some(()).ok_or_else(unreadable)
+        let lease = self.lease.lock().ok_or_else(unreadable)?;
+        (lease.began.elapsed() + self.slept() < LEASE).then_some(()).ok_or_else(unreadable)
     }
 
     /// Waits for a read that began at or after an instant, and returns whether it succeeded.
@@ -97,6 +118,7 @@ impl Issued {
             return succeeded;
         }
         let (issued, began) = (self.clone(), Instant::now());
+        let began_ms = self.real_ms();
         let read = async move {
             let update = async {
                 let era = issued.service.era();
@@ -107,7 +129,7 @@ impl Issued {
                     issued.read_provider().await?;
                     *version = latest;
                 }
-                *issued.lease_ends.lock() = Some(began + LEASE);
+                *issued.lease.lock() = Some(Lease { began, began_ms });
                 convoy_service::Result::Ok(())
             };
             let succeeded = matches!(timeout(LEASE, update).await, Ok(Ok(())));
@@ -132,12 +154,15 @@ impl Issued {
     /// Brings the copy up to date, if that is due. Only a recent read excuses a caller from waiting:
     /// a node that nobody has asked for an hour knows nothing of that hour.
     async fn freshen(self: &Arc<Self>) -> convoy_service::Result<()> {
-        let patience = match self.read.borrow().filter(|it| it.0.elapsed() < 2 * FRESH_FOR) {
-            Some((_, true)) => CHECK_TIME_MAX,
+        let slept = self.slept();
+        let last_read = *self.read.borrow();
+        let patience = match last_read.filter(|it| it.0.elapsed() < 2 * FRESH_FOR) {
             Some((_, false)) => Duration::ZERO,
-            None => READ_TIME_MAX,
+            Some((_, true)) if slept < FRESH_FOR => CHECK_TIME_MAX,
+            _ => READ_TIME_MAX,
         };
-        timeout(patience, self.read_since(Instant::now() - FRESH_FOR)).await.ok();
+        let since = Instant::now() - FRESH_FOR.saturating_sub(slept);
+        timeout(patience, self.read_since(since)).await.ok();
         self.check_lease()
     }
 

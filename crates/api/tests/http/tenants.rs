@@ -365,6 +365,21 @@ async fn open_n139_a_token_from_a_node_with_a_fast_clock_lasts_only_as_long_as_w
 }
 
 #[tokio::test]
+async fn a_node_that_has_slept_takes_no_token_that_was_revoked_meanwhile() {
+    let (node, [.., admin]) = with_tokens().await;
+    let (revoked, kept) = (tenant(&node, &admin, "bee").await, tenant(&node, &admin, "wasp").await);
+    let sleeper = other_node(&node.fake).await;
+    let ask = |token| status(sleeper.get("/v1/whoami").bearer_auth(token));
+    assert_eq!([ask(&revoked).await, ask(&kept).await], [200, 200]);
+    assert_eq!(
+        status(node.request(Method::DELETE, "/v1/tokens/bee").bearer_auth(&admin)).await,
+        204
+    );
+    node.fake.script.lock().elapsed_ms += 25_000;
+    assert_eq!([ask(&revoked).await, ask(&kept).await], [401, 200]);
+}
+
+#[tokio::test]
 async fn revoking_a_name_does_not_succeed_while_a_folders_token_has_it() {
     let (node, [_, of_folder, _, admin]) = with_tokens().await;
     let issued = issue(&node, &admin, json!({"name": "read", "scopes": ["read"]})).await;

@@ -34,7 +34,6 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::chunks::CHUNK_BYTES;
-use self::clock::Reading;
 use self::detours::Detours;
 use self::health::Meters;
 use self::holdover::Holdover;
@@ -91,7 +90,8 @@ pub struct BaseNode {
     detours: Detours,
     /// Whom to call first for each group.
     pub leaders: Mutex<BTreeMap<GroupId, NodeId>>,
-    coordinator_clock: Mutex<Option<Reading>>,
+    /// The real time at which this machine booted, by the coordinator's latest word for the time.
+    told_boot_time_ms: Mutex<Option<Millis>>,
     /// The real time that readers had reached before that reading, unless it is far ahead of it.
     shown_wall_ms: Mutex<Option<Millis>>,
     pub holdover: Mutex<Holdover>,
@@ -125,7 +125,7 @@ impl BaseNode {
             peers: Peers::default(),
             detours: Detours::default(),
             leaders: Mutex::default(),
-            coordinator_clock: Mutex::default(),
+            told_boot_time_ms: Mutex::default(),
             shown_wall_ms: Mutex::default(),
             meters: Meters::default(),
             started: Instant::now(),

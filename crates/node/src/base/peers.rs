@@ -126,7 +126,8 @@ impl Call for Pulse {
 struct Word {
     vitals: Vitals,
     heard: Instant,
-    clock: Option<Reading>,
+    /// With this machine's boot clock at the time.
+    clock: Option<(Reading, Millis)>,
     /// Since when it has answered every pulse, and been fit and rested.
     steady_since: Instant,
 }
@@ -170,8 +171,11 @@ impl Peers {
         (word.heard.elapsed() < AGE_MAX).then(|| read(word, peer.round_trip.is_some()))?
     }
 
-    pub fn clock_ms(&self, id: NodeId) -> Option<Bounds> {
-        self.read(id, |word, _| Some(word.clock.filter(|it| it.age() < AGE_MAX)?.now_ms()))
+    pub fn clock_ms(&self, id: NodeId, boot_ms: Millis) -> Option<Bounds> {
+        let (reading, read_at_boot_ms) = self.read(id, |word, _| word.clock)?;
+        // Only the boot clock shows that this machine has slept since.
+        let age_ms = boot_ms - read_at_boot_ms;
+        (age_ms < AGE_MAX.as_millis() as Millis).then(|| reading.now_ms())
     }
 
     /// The peer's pressure, if it has lately been heard.
@@ -267,7 +271,7 @@ impl Peers {
         }
     }
 
-    fn end_pulse(&self, address: &str, answer: Option<Vitals>) {
+    fn end_pulse(&self, address: &str, answer: Option<Vitals>, boot_ms: Millis) {
         let mut known = self.known.lock();
         let Some(peer) = known.get_mut(address) else { return };
         let (Some(asked), now) = (peer.asked.take(), Instant::now()) else { return };
@@ -276,7 +280,8 @@ impl Peers {
         let before = peer.word.take().filter(|word| word.vitals.id == vitals.id);
         let is_steady = had_answered && vitals.fit_to_lead && vitals.is_rested;
         let steady_since = before.as_ref().filter(|_| is_steady).map_or(now, |it| it.steady_since);
-        let clock = Reading::new(vitals.wall_ms, asked).or(before.and_then(|word| word.clock));
+        let reading = Reading::new(vitals.wall_ms, asked).map(|it| (it, boot_ms));
+        let clock = reading.or(before.and_then(|word| word.clock));
         peer.word = Some(Word { vitals, heard: now, clock, steady_since });
         peer.round_trip = Some(now - asked);
     }
@@ -317,5 +322,5 @@ async fn pulse(node: &Arc<BaseNode>, address: Address) {
     if answer.is_err() {
         node.doubt(&address);
     }
-    node.peers.end_pulse(&address, answer.ok());
+    node.peers.end_pulse(&address, answer.ok(), node.env.clock.boot_ms());
 }

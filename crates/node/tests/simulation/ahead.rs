@@ -151,13 +151,18 @@ fn a_silent_peer_does_not_delay_a_refusal() {
 
 /// Rows without a time are dated by this clock.
 #[test]
-#[should_panic(expected = "N457")]
-fn open_n457_a_node_that_has_slept_knows_the_time() {
+fn a_node_that_has_slept_knows_the_time() {
     let behind_ms = run_all(0..1, async |seed| {
         let cluster = settled(seed).await;
         let (passed_ms, node) = (pass_unnoticed(&cluster, 0..3), cluster.node(0).unwrap());
         node.learn_time().await.unwrap();
-        cluster.now_ms() + passed_ms - node.now_ms()
+        let mut behind_ms = 0;
+        // The coordinator has slept too, and must not tell it the old time.
+        for _ in 0..300 {
+            behind_ms = behind_ms.max(cluster.now_ms() + passed_ms - node.now_ms());
+            sleep(seconds(0.01)).await;
+        }
+        behind_ms
     });
-    assert!(behind_ms[0] < 10_000, "N457: it is {behind_ms:?} ms behind");
+    assert!(behind_ms[0] < 10_000, "it is {behind_ms:?} ms behind");
 }

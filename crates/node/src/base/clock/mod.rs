@@ -56,10 +56,6 @@ impl Reading {
         prompt.then_some(Self { wall_ms, asked, answered })
     }
 
-    pub fn age(&self) -> Duration {
-        self.answered.elapsed()
-    }
-
     pub fn now_ms(&self) -> Bounds {
         let carried = |since: Instant| self.wall_ms + since.elapsed().as_millis() as Millis;
         carried(self.answered)..=carried(self.asked)
@@ -89,8 +85,11 @@ impl BaseNode {
     /// What a majority of these voters' clocks show.
     pub(crate) fn clocks_ms(&self, voters: &Members) -> Option<Bounds> {
         let own_ms = self.wall_ms();
-        let clock =
-            |&id| if id == self.id { Some(own_ms..=own_ms) } else { self.peers.clock_ms(id) };
+        let boot_ms = self.env.clock.boot_ms();
+        let clock = |&id| match id == self.id {
+            true => Some(own_ms..=own_ms),
+            false => self.peers.clock_ms(id, boot_ms),
+        };
         agree(voters.keys().filter_map(clock).collect(), voters.len())
     }
 
@@ -99,9 +98,10 @@ impl BaseNode {
         self.wall_bounds_ms(voters).map(|bounds| *bounds.start())
     }
 
-    /// The real time that a coordinator has told this node, carried forward.
+    /// The real time that a coordinator has told this node. The boot clock carries it forward, since
+    /// that also runs while the machine sleeps.
     pub(crate) fn told_wall_ms(&self) -> Option<Millis> {
-        self.coordinator_clock.lock().map(|reading| *reading.now_ms().start())
+        self.told_boot_time_ms.lock().map(|booted_ms| booted_ms + self.env.clock.boot_ms())
     }
 
     /// The best guess at real time. A node that has not been told it yet, such as a new coordinator,
@@ -135,10 +135,13 @@ impl BaseNode {
 
     /// Takes the coordinator's word for the time.
     pub(crate) fn take_the_time(&self, reading: Reading) {
-        let (mut clock, mut shown_ms) = (self.coordinator_clock.lock(), self.shown_wall_ms.lock());
-        let is_near = |ms: &Millis| ms - reading.now_ms().start() <= anchor::SLACK_MS;
-        *shown_ms = clock.map(|old| *old.now_ms().start()).max(*shown_ms).filter(is_near);
-        *clock = Some(reading);
+        let mut booted_ms = self.told_boot_time_ms.lock();
+        let mut shown_ms = self.shown_wall_ms.lock();
+        let boot_ms = self.env.clock.boot_ms();
+        let told_ms = *reading.now_ms().start();
+        let is_near = |ms: &Millis| ms - told_ms <= anchor::SLACK_MS;
+        *shown_ms = booted_ms.map(|old_ms| old_ms + boot_ms).max(*shown_ms).filter(is_near);
+        *booted_ms = Some(told_ms - boot_ms);
     }
 
     /// Waits until the coordinator has told this node the time.
