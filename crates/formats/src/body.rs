@@ -8,7 +8,9 @@ use foldhash::HashMap;
 use foldhash::fast::RandomState;
 
 pub use crate::binary::encode as encode_binary;
-use crate::row::Rows;
+use crate::refusal::Cause;
+use crate::row::time::{self, TimeFault};
+use crate::row::{Refused, Rows};
 use crate::text::json::Framing;
 use crate::text::{csv, decoded, json};
 use crate::write::{self, Columns, TextFormat};
@@ -155,7 +157,13 @@ fn has_later_winner(fixes: &FixBatch) -> bool {
 
 /// Reads a body. It fails only if the rows cannot be told apart, or nearly all is bad.
 pub fn parse(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<Parsed> {
-    let rows = parse_rows(format, body, options)?;
+    let mut rows = parse_rows(format, body, options)?;
+    let looks_rounded =
+        |row: &Refused| matches!(row.fault.cause, Cause::Time(_, TimeFault::Rounded));
+    if rows.refused.iter().any(looks_rounded) && time::shows_exact_floats(body) {
+        rows =
+            parse_rows(format, body, &ReadOptions { has_exact_floats: true, ..options.clone() })?;
+    }
     if rows.is_hopeless(REFUSED_ROWS_MAX) {
         let first = &rows.refused[0];
         return Err(Error::unreadable(format!(

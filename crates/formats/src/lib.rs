@@ -22,7 +22,7 @@ pub mod write;
 
 pub use census::Census;
 pub use error::{Error, Result};
-pub use options::{DateOrder, ReadOptions, SpeedUnit, TimeFormat};
+pub use options::{Arrival, DateOrder, ReadOptions, SpeedUnit, TimeFormat};
 pub use refusal::{Tally, explain};
 pub use replay::{Epoch, Epochs, Replay};
 pub use row::{Stranded, UNDATED_UNTIL_MS};

@@ -77,6 +77,21 @@ pub struct ReadOptions {
     /// For a sender: a file's tally holds the alarms of its refused rows.
     #[arg(skip)]
     pub keeps_unplaced: bool,
+    #[arg(skip)]
+    pub arrival: Arrival,
+    /// The text has shown that its writer gives a time such as `1.7e+09` all the digits that it needs.
+    #[arg(skip)]
+    pub has_exact_floats: bool,
+}
+
+/// When a row has arrived. That settles a local time which a change of the clocks repeats.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Arrival {
+    /// As it is read, like a request, a message or a row of a pipe.
+    #[default]
+    Now,
+    At(convoy_core::Millis),
+    Unknown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -167,6 +182,7 @@ impl ReadOptions {
 
     /// Reads one instant, in any form that a time column may have without a `time_format`.
     pub fn parse_time(&self, text: &str) -> Result<convoy_core::Millis, String> {
-        crate::row::time::parse_usual(text.trim().as_bytes(), self).map_err(|why| why.to_string())
+        let options = Self { arrival: Arrival::Unknown, ..self.clone() };
+        crate::row::time::parse_usual(text.trim().as_bytes(), &options).map_err(|it| it.to_string())
     }
 }

@@ -171,6 +171,8 @@ pub struct Tally {
     pub(crate) keys: KeyUse,
     /// The fields, with the names that were given for them, that a JSON row may leave out.
     pub(crate) named: Vec<(Field, String)>,
+    /// Lines inside quotes. A row that cannot be read looks like one, if two stray quotes enclose it.
+    pub(crate) quoted_lines: u64,
     reasons: BTreeMap<String, Reason>,
 }
 
@@ -220,6 +222,14 @@ impl fmt::Display for Tally {
         }
         if self.alarms_lost > 0 {
             write!(f, "\nnote: the alarms of {} refused rows are left out", self.alarms_lost)?;
+        }
+        if self.quoted_lines > 0 {
+            write!(
+                f,
+                "\nnote: {} lines were read as part of a quoted field; if no field should have \
+                 several lines, look for stray quotes",
+                self.quoted_lines
+            )?;
         }
         for field in [Field::Vehicle, Field::Time] {
             let counts = self.keys.of(field);

@@ -17,7 +17,7 @@ use self::parquet::ParquetFile;
 use self::source::{Content, Source};
 use self::text::TextFile;
 use crate::row::{Chosen, Field, Rows};
-use crate::{Error, ReadOptions, Result, Tally};
+use crate::{Arrival, Error, ReadOptions, Result, Tally};
 
 /// A file in some format.
 trait Table: Send {
@@ -66,6 +66,8 @@ pub fn open_live(path: &Path, options: &ReadOptions) -> Result<Reader> {
 }
 
 fn read(source: Source, options: &ReadOptions, is_live: bool) -> Result<Reader> {
+    let arrival = if is_live { Arrival::Now } else { Arrival::Unknown };
+    let options = &ReadOptions { arrival, ..options.clone() };
     let table: Box<dyn Table> = match source.content()? {
         Content::Text(stream) => {
             let stream = if is_live { Box::new(Live::new(stream)) } else { stream };
@@ -143,6 +145,7 @@ impl Reader {
                 }
             }
             self.tally.keys.extend(rows.keys);
+            self.tally.quoted_lines += rows.quoted_lines;
             self.places_read += rows.place;
             self.tally.accepted += rows.batch.fixes.len() as u64;
             self.ready.extend(Some(rows.batch).filter(|it| self.is_live || !it.fixes.is_empty()));

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use super::Table;
 use super::source::Stream;
-use crate::row::{Chosen, Rows};
+use crate::row::{Chosen, Rows, time};
 use crate::text::json::Framing;
 use crate::text::{csv, json, split_line, whole_lines};
 use crate::{Error, ReadOptions, Result};
@@ -58,6 +58,9 @@ impl TextFile {
             blocks.fill()?;
         }
         let text = blocks.pending.trim_ascii_start();
+        // Blocks are read apart, so the first decides for all.
+        let has_exact_floats = time::shows_exact_floats(text);
+        let options = &ReadOptions { has_exact_floats, ..options.clone() };
         let mut above = None;
         let survey = |framing, text| parse_json(framing, text, options).keys.usual().cloned();
         let (syntax, chosen, skipped) = match text {

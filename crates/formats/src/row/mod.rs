@@ -22,7 +22,7 @@ use serde_json::Value;
 pub use stranded::{Stranded, UNDATED_UNTIL_MS};
 
 use crate::refusal::{Cause, Fault};
-use crate::{ReadOptions, SpeedUnit};
+use crate::{Arrival, ReadOptions, SpeedUnit};
 
 /// A row's text, by field. An absent field is empty.
 #[derive(Clone, Copy, Default)]
@@ -118,10 +118,7 @@ impl<'a> Fields<'a> {
             let [lat, lon] = [Field::Lat, Field::Lon].map(|field| self.texts[field as usize]);
             Cause::from(why).at(&[b"lat ", lat, b", lon ", lon].concat())
         })?;
-        let received = self
-            .get(Field::Received)
-            .map(|text| instant(Field::Received, text, &zoned(options, self.in_utc.received)));
-        Ok((fix, received.unwrap_or(Ok(time_ms))?))
+        Ok((fix, self.received_ms(options).unwrap_or(Ok(time_ms))?))
     }
 
     #[inline]
@@ -180,6 +177,23 @@ impl<'a> Fields<'a> {
     }
 
     pub fn fix_time(&self, options: &ReadOptions) -> Result<Millis, Fault> {
+        let time = self.time_as_written(options);
+        if let Err(Fault { cause: Cause::Time(_, time::TimeFault::ClockChange), .. }) = time
+            && let Some(Ok(received_ms)) = self.received_ms(options)
+        {
+            let arrival = Arrival::At(received_ms);
+            return self.time_as_written(&ReadOptions { arrival, ..options.clone() });
+        }
+        time
+    }
+
+    #[inline]
+    fn received_ms(&self, options: &ReadOptions) -> Option<Result<Millis, Fault>> {
+        let text = self.get(Field::Received)?;
+        Some(instant(Field::Received, text, &zoned(options, self.in_utc.received)))
+    }
+
+    fn time_as_written(&self, options: &ReadOptions) -> Result<Millis, Fault> {
         let options = &*zoned(options, self.in_utc.time);
         let text = self.get(Field::Time).ok_or_else(|| Cause::Missing(Field::Time).at(b""))?;
         let Some(date) = self.get(Field::Date).or_else(|| self.get(Field::SpareDate)) else {
@@ -357,6 +371,8 @@ pub(crate) struct Rows {
     pub place: usize,
     /// For a JSON file's summary.
     pub keys: KeyUse,
+    /// How many lines were read as the rest of a quoted field.
+    pub quoted_lines: u64,
 }
 
 impl Rows {

@@ -5,10 +5,10 @@ use convoy_core::Millis;
 use convoy_core::time::TIME_END_MS;
 use jiff::civil::{Date, DateTime};
 use jiff::fmt::temporal::{Pieces, PiecesOffset};
-use jiff::tz::TimeZone;
+use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
 use super::decimal;
-use crate::{DateOrder, ReadOptions, TimeFormat};
+use crate::{Arrival, DateOrder, ReadOptions, TimeFormat};
 
 /// Numbers from here up are milliseconds. It is 1973 in milliseconds, and 5138 in seconds.
 pub(crate) const MILLISECONDS_FROM: i64 = 100_000_000_000;
@@ -31,6 +31,8 @@ const TIMES_OF_DAY_UNTIL: i64 = 240_000_000;
 const SECONDS_DIGITS: usize = 10;
 /// So many may be an exact time without its last zeros. `%g` rounds to six, and `%e` to seven.
 const SHORTENED_DIGITS: usize = 8;
+/// A live row arrives within so long of its time, also from a clock that is a little off.
+const LIVE_MS_MAX: Millis = 120_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum TimeFault {
@@ -90,7 +92,7 @@ pub(crate) fn parse(text: &[u8], options: &ReadOptions) -> Result<Millis, TimeFa
             let parts = jiff::fmt::strtime::parse(pattern, text).map_err(|_| TimeFault::Format)?;
             match (parts.to_timestamp(), parts.to_datetime()) {
                 (Ok(instant), _) => rounded_ms(instant),
-                (_, Ok(local)) => in_zone(local, options.time_zone.as_ref())?,
+                (_, Ok(local)) => in_zone(local, options.time_zone.as_ref(), options.arrival)?,
                 _ => return Err(TimeFault::Format),
             }
         }
@@ -151,8 +153,25 @@ fn may_be_shortest(text: &[u8]) -> bool {
     matches!(text, [.., b'1'..=b'9', b'e', _, _, _])
 }
 
-fn digits_needed(text: &[u8]) -> usize {
-    if may_be_shortest(text) { SHORTENED_DIGITS } else { SECONDS_DIGITS }
+fn digits_needed(text: &[u8], options: &ReadOptions) -> usize {
+    match (may_be_shortest(text), options.has_exact_floats) {
+        (true, true) => 0,
+        (true, false) => SHORTENED_DIGITS,
+        (false, _) => SECONDS_DIGITS,
+    }
+}
+
+/// Whether some Unix time in a text has more digits than `%g` or `%e` would have left it. Its writer
+/// then drops only zeros, which no single shorter time can show.
+pub(crate) fn shows_exact_floats(text: &[u8]) -> bool {
+    memchr::memmem::find_iter(text, b"e+").any(|at| {
+        let Some(exponent) = text.get(at + 2..at + 4) else { return false };
+        let shown = text[..at].iter().rev().take_while(|it| it.is_ascii_digit() || **it == b'.');
+        let number = &text[at - shown.count()..at + 4];
+        matches!(exponent, b"09" | b"12")
+            && may_be_shortest(number)
+            && !is_rounded(number, SHORTENED_DIGITS)
+    })
 }
 
 fn spells_a_date(text: &[u8]) -> bool {
@@ -172,7 +191,7 @@ pub(crate) fn parse_usual(text: &[u8], options: &ReadOptions) -> Result<Millis, 
         Some(DAY_COUNTS_FROM..DAY_COUNTS_UNTIL) if text.len() > "46174.375".len() => {
             return Err(TimeFault::DayCount);
         }
-        Some(_) if is_rounded(text, digits_needed(text)) => {
+        Some(_) if is_rounded(text, digits_needed(text, options)) => {
             return Err(TimeFault::Rounded);
         }
         Some(time_ms) if time_ms < MILLISECONDS_FROM * 1000 => time_ms,
@@ -180,7 +199,7 @@ pub(crate) fn parse_usual(text: &[u8], options: &ReadOptions) -> Result<Millis, 
             RUN_TOGETHER_FROM..RUN_TOGETHER_UNTIL
                 if let Ok(local) = DateTime::strptime("%Y%m%d%H%M%S", text) =>
             {
-                in_zone(local, options.time_zone.as_ref())?
+                in_zone(local, options.time_zone.as_ref(), options.arrival)?
             }
             MICROSECONDS_FROM.. => return Err(TimeFault::FineUnit),
             time_ms => time_ms,
@@ -227,16 +246,41 @@ fn parse_calendar(text: &[u8], options: &ReadOptions) -> Result<Millis, TimeFaul
     let local = pieces.date().to_datetime(pieces.time().ok_or(TimeFault::Unreadable)?);
     let named = pieces.to_time_zone().map_err(|_| TimeFault::Unreadable)?;
     let fixed = pieces.offset().as_ref().map(PiecesOffset::to_numeric_offset).map(TimeZone::fixed);
-    in_zone(local, fixed.as_ref().or(named.as_ref()).or(options.time_zone.as_ref()))
+    let zone = fixed.as_ref().or(named.as_ref()).or(options.time_zone.as_ref());
+    in_zone(local, zone, options.arrival)
 }
 
 /// The instant at which a zone's clocks showed `local`.
-pub(crate) fn in_zone(local: DateTime, zone: Option<&TimeZone>) -> Result<Millis, TimeFault> {
-    let candidates = zone.ok_or(TimeFault::NoZone)?.to_ambiguous_timestamp(local);
-    if candidates.is_ambiguous() {
-        return Err(TimeFault::ClockChange);
+fn in_zone(
+    local: DateTime,
+    zone: Option<&TimeZone>,
+    arrival: Arrival,
+) -> Result<Millis, TimeFault> {
+    let at = |offset: Offset| {
+        offset.to_timestamp(local).map(rounded_ms).map_err(|_| TimeFault::OutOfRange)
+    };
+    match zone.ok_or(TimeFault::NoZone)?.to_ambiguous_timestamp(local).offset() {
+        AmbiguousOffset::Unambiguous { offset } => at(offset),
+        AmbiguousOffset::Gap { .. } => Err(TimeFault::ClockChange),
+        AmbiguousOffset::Fold { before, after } => {
+            settle(at(before)?, at(after)?, arrival).ok_or(TimeFault::ClockChange)
+        }
     }
-    candidates.unambiguous().map(rounded_ms).map_err(|_| TimeFault::OutOfRange)
+}
+
+/// Picks between the two instants of a repeated local time. The later one counts only for a live
+/// row, since any other may be a backlog from the earlier.
+fn settle(earlier_ms: Millis, later_ms: Millis, arrival: Arrival) -> Option<Millis> {
+    let arrived_ms = match arrival {
+        Arrival::Now => jiff::Timestamp::now().as_millisecond(),
+        Arrival::At(arrived_ms) => arrived_ms,
+        Arrival::Unknown => return None,
+    };
+    let has_come = |time_ms| time_ms <= arrived_ms + LIVE_MS_MAX;
+    if has_come(later_ms) {
+        return (arrived_ms - later_ms <= LIVE_MS_MAX).then_some(later_ms);
+    }
+    has_come(earlier_ms).then_some(earlier_ms)
 }
 
 fn rounded_ms(instant: jiff::Timestamp) -> Millis {

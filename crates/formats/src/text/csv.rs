@@ -302,6 +302,7 @@ impl Layout {
                 continue;
             }
             if well_formed {
+                rows.quoted_lines += length.saturating_sub(1) as u64;
                 let refused = rows.refused.len();
                 self.add(&record, source.trim_ascii_end(), options, &mut rows);
                 if rows.refused.len() > refused {

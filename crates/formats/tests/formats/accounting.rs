@@ -271,19 +271,11 @@ fn a_note_of_several_lines_is_one_row_in_any_column_and_without_a_time() {
     }
 }
 
+/// It has the very text of a note's second line.
 #[test]
-#[should_panic(expected = "W19")]
-fn open_w19_a_time_of_day_without_a_date_is_no_day_in_1970() {
-    let text = format!("{HEADER}\nv,123519,52.5,13.4,\n");
-    assert!(!counts(BodyFormat::Csv, &text).contains(&Ok((1, 0))), "W19");
-}
-
-#[test]
-#[should_panic(expected = "W19")]
-fn open_w19_an_unreadable_row_between_stray_quotes_is_counted() {
+fn an_unreadable_row_between_stray_quotes_is_told_of_as_a_quoted_line() {
     let text =
         format!("{HEADER}\n{}\nv,noon,north,east,17\"\n{}\n", line(0, "\"open"), line(1, ""));
-    for (read, refused) in counts(BodyFormat::Csv, &text).map(Result::unwrap) {
-        assert_eq!(read + refused, 3, "W19");
-    }
+    let (_, tally) = read(text, &ReadOptions::default()).unwrap();
+    assert!(tally.to_string().contains("1 lines were read as part of a quoted field"), "{tally}");
 }

@@ -8,6 +8,7 @@ mod files;
 mod keys;
 mod marks;
 mod meaning;
+mod notes;
 mod parquet_types;
 mod replay;
 mod round_trip;

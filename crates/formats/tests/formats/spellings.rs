@@ -1,9 +1,9 @@
 //! Values as other programs write them.
 
 use convoy_core::{Fix, Point};
-use convoy_formats::ReadOptions;
 use convoy_formats::body::{self, BodyFormat};
 use convoy_formats::trackers::{Report, osmand};
+use convoy_formats::{Arrival, ReadOptions};
 
 use crate::marks::files;
 use crate::support::{NOON_MS, batch_of, read};
@@ -164,10 +164,42 @@ fn an_exact_time_may_lack_its_last_two_zeros() {
 }
 
 #[test]
-#[should_panic(expected = "N150")]
-#[expect(non_snake_case, reason = "it names a bug")]
-fn open_N150_an_exact_time_may_lack_any_number_of_zeros() {
-    assert_eq!(shortest_floats_read(1000, 1), 1000, "N150");
+fn an_exact_time_may_lack_any_number_of_zeros_beside_a_longer_one() {
+    assert_eq!([1, 1000].map(|unit| shortest_floats_read(1000, unit)), [1000; 2]);
+    let fixes_of = |times: &[&str]| {
+        let rows = String::from_iter(times.iter().map(|it| format!("a,{it},50,8\n")));
+        let text = format!("vehicle,time,lat,lon\n{rows}");
+        body::parse(BodyFormat::Csv, text.as_bytes(), &ReadOptions::default()).unwrap().fixes.len()
+    };
+    assert_eq!(fixes_of(&["1.780316e+09", "1.780316001e+09"]), 2);
+    assert_eq!(fixes_of(&["1.780316e+09", "1.780317e+09"]), 0);
+    assert_eq!(fixes_of(&["1.780316E+09", "1.780316001e+09"]), 1);
+}
+
+#[test]
+fn a_repeated_local_time_is_settled_by_when_it_arrived() {
+    const HOUR_MS: i64 = 3_600_000;
+    // Berlin's clocks showed this time at 00:10 and at 01:10 UTC.
+    let (local, first_ms) = ("2026-10-25 02:10:00", 1_792_887_000_000);
+    let time_zone = ReadOptions::parse_zone("Europe/Berlin").ok();
+    let options = ReadOptions { time_zone, ..Default::default() };
+    for (delay_ms, expected) in [
+        (-HOUR_MS, None),
+        (-5_000, Some(first_ms)),
+        (2_000, Some(first_ms)),
+        (HOUR_MS * 3 / 4, Some(first_ms)),
+        (HOUR_MS + 2_000, Some(first_ms + HOUR_MS)),
+        (HOUR_MS * 3 / 2, None),
+    ] {
+        let arrived_ms = first_ms + delay_ms;
+        let text = format!("vehicle,time,lat,lon,received\na,{local},50,8,{arrived_ms}\n");
+        let of_file = read(&text, &options).ok().map(|it| it.0[0].1.time_ms);
+        let live = ReadOptions { arrival: Arrival::At(arrived_ms), ..options.clone() };
+        let parsed = body::parse(BodyFormat::Csv, text.as_bytes(), &live).unwrap();
+        let of_body = parsed.fixes.iter().next().map(|it| it.1.time_ms);
+        assert_eq!([of_file, of_body], [expected; 2], "{delay_ms}");
+    }
+    assert!(read(format!("vehicle,time,lat,lon\na,{local},50,8\n"), &options).is_err());
 }
 
 #[test]

@@ -4,6 +4,8 @@
 //! say how many vehicles they saw over what time, and name the usual causes. None of it affects a
 //! result. A large fleet is sampled by the hash of the ID, so each sampled vehicle is seen whole.
 
+mod skew;
+
 use std::fmt;
 use std::hash::BuildHasher;
 
@@ -14,6 +16,7 @@ use foldhash::HashMap;
 use foldhash::fast::FixedState;
 use rayon::prelude::*;
 
+use self::skew::Skew;
 use crate::refusal::is_rolled_over;
 
 /// Beyond this many vehicles, the sample is halved. Its count is then off by about 1%.
@@ -24,8 +27,8 @@ const GAP_MS_MAX: Millis = 600_000;
 /// Whether a vehicle can have gone from one fix to a later one.
 pub type IsPossible = fn(&Settings, &Fix, &Fix) -> bool;
 
-/// A fix with its vehicle's ID, and the hash of that.
-type Keyed<'a> = (u64, &'a [u8], Fix);
+/// The hash of a vehicle's ID, that ID, a fix and its received time.
+type Keyed<'a> = (u64, &'a [u8], Fix, Millis);
 
 #[derive(Default)]
 pub struct Census {
@@ -54,15 +57,11 @@ impl Default for Times {
 impl Times {
     /// Adds a batch's times, and shows `visit` each fix with the hash of its ID.
     #[inline]
-    fn walk<'a>(
-        mut self,
-        batch: &'a ReceivedBatch,
-        mut visit: impl FnMut(u64, &'a [u8], Fix),
-    ) -> Self {
-        for (vehicle, fix) in batch.fixes.iter() {
+    fn walk<'a>(mut self, batch: &'a ReceivedBatch, mut visit: impl FnMut(Keyed<'a>)) -> Self {
+        for (vehicle, fix, received_ms) in batch.iter() {
             let has_seconds = self.has_seconds || fix.time_ms % 60_000 != 0;
             self = self.join(Self { first_ms: fix.time_ms, last_ms: fix.time_ms, has_seconds });
-            visit(FixedState::default().hash_one(vehicle), vehicle, fix);
+            visit((FixedState::default().hash_one(vehicle), vehicle, fix, received_ms));
         }
         self
     }
@@ -88,10 +87,11 @@ struct Track {
     has_jumped: bool,
     /// Fixes at the time of the one before, but in another place.
     clashes: u32,
+    skew: Skew,
 }
 
 impl Track {
-    fn add(&mut self, fix: Fix, rule: Option<&(Settings, IsPossible)>) {
+    fn add(&mut self, fix: Fix, received_ms: Millis, rule: Option<&(Settings, IsPossible)>) {
         self.steps = self.steps.saturating_add(1);
         let step_ms = fix.time_ms - self.last.time_ms;
         let Some((settings, is_possible)) = rule else { return };
@@ -99,6 +99,7 @@ impl Track {
             self.clashes += u32::from(step_ms == 0 && fix.point != self.last.point);
             return;
         }
+        self.skew.add(&fix, received_ms, settings);
         if step_ms > bridged_ms(settings) {
             (self.long_steps, self.latest_long_step_ms) = (self.long_steps + 1, step_ms);
         }
@@ -135,13 +136,13 @@ impl Census {
         while self.halvings == 0
             && let Some(batch) = batches.split_off_first()
         {
-            self.times = self.times.walk(batch, |key, vehicle, fix| self.follow(key, vehicle, fix));
+            self.times = self.times.walk(batch, |row| self.follow(row));
         }
         for batches in batches.chunks(8 << self.halvings.min(8)) {
             let samples: Vec<_> = batches.par_iter().map(|batch| self.sample(batch)).collect();
             for (times, rows) in samples {
                 self.times = self.times.join(times);
-                rows.into_iter().for_each(|(key, vehicle, fix)| self.follow(key, vehicle, fix));
+                rows.into_iter().for_each(|row| self.follow(row));
             }
         }
     }
@@ -152,18 +153,18 @@ impl Census {
 
     fn sample<'a>(&self, batch: &'a ReceivedBatch) -> (Times, Vec<Keyed<'a>>) {
         let mut rows = Vec::new();
-        let times = self.times.walk(batch, |key, vehicle, fix| {
-            if Self::is_sampled(key, self.halvings) {
-                rows.push((key, vehicle, fix));
+        let times = self.times.walk(batch, |row| {
+            if Self::is_sampled(row.0, self.halvings) {
+                rows.push(row);
             }
         });
         (times, rows)
     }
 
     #[inline]
-    fn follow(&mut self, key: u64, vehicle: &[u8], fix: Fix) {
+    fn follow(&mut self, (key, vehicle, fix, received_ms): Keyed) {
         if let Some(track) = self.tracks.get_mut(&key) {
-            return track.add(fix, self.rule.as_ref());
+            return track.add(fix, received_ms, self.rule.as_ref());
         }
         if Self::is_sampled(key, self.halvings) {
             let vehicle = Vehicle::from_utf8_lossy(vehicle);
@@ -247,6 +248,52 @@ impl Census {
         ))
     }
 
+    /// How many vehicles show a sign, with the first of them and what it shows.
+    fn showing<T>(&self, sign: impl Fn(&Skew) -> Option<T>) -> Option<(String, T)> {
+        let shown = self.tracks.values().filter_map(|it| Some((&it.vehicle, sign(&it.skew)?)));
+        let shown = Vec::from_iter(shown);
+        let count = self.scaled(shown.len() as u64);
+        let (vehicle, detail) = shown.into_iter().min_by_key(|it| it.0)?;
+        Some((format!("{count} of the vehicles, such as {vehicle:?},"), detail))
+    }
+
+    fn note_on_grid(&self) -> Option<String> {
+        let (settings, _) = self.rule.as_ref()?;
+        let (who, step_m) = self.showing(|skew| skew.grid_m(settings))?;
+        Some(format!(
+            "the coordinates of {who} move in steps of {step_m:.0} m or more, which hides groups; \
+             write them with five decimals"
+        ))
+    }
+
+    fn note_on_fast_clocks(&self) -> Option<String> {
+        let (who, lead_ms) = self.showing(Skew::lead_ms)?;
+        Some(format!(
+            "the fixes of {who} are received {} s before their own time, which hides groups; is a \
+             clock fast, or on GPS time, which is 18 s ahead?",
+            lead_ms / 1000
+        ))
+    }
+
+    fn note_on_copies(&self) -> Option<String> {
+        let (who, ()) = self.showing(|skew| skew.has_copies().then_some(()))?;
+        Some(format!(
+            "the places of {who} come twice with different times while they drive, which hides \
+             groups; does a second forwarder stamp its own time on them?"
+        ))
+    }
+
+    fn note_on_times_of_day(&self) -> Option<String> {
+        // From 10:00:00 on, `hhmmss` has no leading zero to tell it from a count of seconds.
+        let times_of_day_ms = 100_000_000..=235_959_999;
+        let Times { first_ms, last_ms, .. } = self.times;
+        (times_of_day_ms.contains(&first_ms) && times_of_day_ms.contains(&last_ms)).then(|| {
+            "all times were read as seconds since 1970; if they are times of day, as in 123519, \
+             name the day's column with --date-column"
+                .into()
+        })
+    }
+
     fn note_on_jumps(&self) -> Option<String> {
         let jumpers = || self.tracks.values().filter(|track| track.spikes > 0);
         let worst = jumpers().max_by_key(|track| (track.spikes, &track.vehicle))?;
@@ -274,6 +321,10 @@ impl fmt::Display for Census {
             self.note_on_jumps(),
             self.note_on_clashes(),
             self.note_on_rollover(),
+            self.note_on_grid(),
+            self.note_on_fast_clocks(),
+            self.note_on_copies(),
+            self.note_on_times_of_day(),
         ];
         notes.iter().flatten().try_for_each(|note| write!(f, "\nnote: {note}"))
     }
