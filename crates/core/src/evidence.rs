@@ -9,7 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::arrivals::Arrivals;
-use crate::{Fix, Millis, Point, Settings, Slice, Vehicle, vehicle_hash};
+use crate::{Fix, Millis, Point, Settings, Slice, Vehicle, rest, vehicle_hash};
 
 /// How far from a place the vehicles around it may be.
 pub const AROUND_M: f64 = 300.0;
@@ -48,6 +48,8 @@ pub struct Ask {
     pub times_ms: Range<Millis>,
     /// Those whose tracks are wanted.
     pub vehicles: BTreeSet<Vehicle>,
+    /// Those whose [`rest`] and last late position are wanted, whatever `times_ms` says.
+    pub sleepers: BTreeSet<Vehicle>,
     /// Where to count the vehicles at the slice's end.
     pub places: Vec<Point>,
     /// Where to name those that stand or crawl then.
@@ -167,6 +169,10 @@ pub struct Evidence {
     pub alarms: Arrivals,
     /// If they are asked for, the late positions that were received before the close.
     pub kept: Tracks,
+    /// The [`rest`] of each sleeper that was silent at [`rest::silent_at_ms`].
+    pub rests: Tracks,
+    /// Each sleeper's latest late position that was received before the close.
+    pub last_late: BTreeMap<Vehicle, Fix>,
     /// One for each place.
     pub around: Vec<Around>,
     /// For each site, the vehicles that stand or crawl around it, in order.
@@ -192,7 +198,7 @@ pub struct Evidence {
 
 impl Ask {
     pub fn is_empty(&self) -> bool {
-        self.vehicles.is_empty() && !self.needs_all()
+        self.vehicles.is_empty() && self.sleepers.is_empty() && !self.needs_all()
     }
 
     /// Whether any vehicle may bear on the answer.
@@ -258,6 +264,8 @@ impl Evidence {
         self.tracks.append(&mut other.tracks);
         self.alarms.merge(other.alarms);
         self.kept.append(&mut other.kept);
+        self.rests.append(&mut other.rests);
+        self.last_late.append(&mut other.last_late);
         self.lost_ms.append(&mut other.lost_ms);
         for (vehicle, ms) in other.erased_ms {
             self.erased_ms.entry(vehicle).and_modify(|it| *it = ms.max(*it)).or_insert(ms);
@@ -422,10 +430,23 @@ impl Collector {
 
 /// Saved fixes with their `received` times, which can answer for any slice.
 #[derive(Clone, Default)]
-pub struct Recording(HashMap<Vehicle, Vec<(Fix, Millis)>>, Alarmed);
+pub struct Recording(Rows, Alarmed, LatePositions);
+
+/// Each vehicle's fixes, with their `received` times.
+type Rows = HashMap<Vehicle, Vec<(Fix, Millis)>>;
+/// The late rows that were the latest position of their vehicle when they came, or may have been.
+type LatePositions = Rows;
 
 /// The fixes that have alarms or were kept, by when they were received, and whether they were kept.
 type Alarmed = BTreeMap<Millis, Vec<(Vehicle, Fix, bool)>>;
+
+/// The latest position among some late rows that a slice is given.
+fn last_late(settings: &Settings, rows: &[(Fix, Millis)], slice: Slice) -> Option<Fix> {
+    let received = rows.iter().filter(|(_, received_ms)| *received_ms < settings.close_of(slice));
+    let positions = received.filter_map(|&(fix, at_ms)| rest::late_position(settings, fix, at_ms));
+    let given = positions.filter(|fix| rest::given_ms(settings, slice).contains(&fix.time_ms));
+    given.max_by_key(rest::recency)
+}
 
 impl Recording {
     /// Takes timely fixes of a vehicle, in any order.
@@ -443,8 +464,9 @@ impl Recording {
         }
     }
 
-    /// Takes a fix that was kept apart from the timely ones. It counts only for alarms.
+    /// Takes a fix that was kept apart from the timely ones.
     pub fn add_kept(&mut self, vehicle: &[u8], fix: Fix, received_ms: Millis) {
+        self.2.entry(Vehicle::from_utf8_lossy(vehicle)).or_default().push((fix, received_ms));
         self.1.entry(received_ms).or_default().push((Vehicle::from_utf8_lossy(vehicle), fix, true));
     }
 
@@ -453,17 +475,44 @@ impl Recording {
         self.1.range(from_ms..).next().map(|it| *it.0)
     }
 
-    /// Keeps the fixes from a span's start on. Of a vehicle that was last heard in it, or since
-    /// `asleep_ms`, it also keeps the [`resting_part`].
-    pub fn forget_before(&mut self, Range { start, end }: Range<Millis>, asleep_ms: Millis) {
-        self.1 = self.1.split_off(&start);
+    /// Keeps the fixes from an instant on, and what the slices from `next` on are given of sleepers.
+    pub fn forget_before(&mut self, settings: &Settings, from_ms: Millis, next: Slice) {
+        let (silent_at_ms, given_ms) =
+            (rest::silent_at_ms(settings, next), rest::given_ms(settings, next));
+        self.1 = self.1.split_off(&from_ms);
         self.0.retain(|_, track| {
-            let count = |ms| track.partition_point(|it| it.0.time_ms < ms);
-            let rest = count(end) - resting_part(&track[..count(end)], |it| it.0.time_ms).len();
-            track.drain(..rest.max(count(asleep_ms)).min(count(start)));
+            let count_before = |ms| track.partition_point(|it| it.0.time_ms < ms);
+            let rest_from = track[..count_before(silent_at_ms)].last().map_or(0, |(last, _)| {
+                let noted = rest::noted_in(settings, last);
+                count_before(rest::remembered_from_ms(settings, noted)).saturating_sub(1)
+            });
+            let expired = count_before(given_ms.start - settings.look_back_ms);
+            track.drain(..rest_from.max(expired).min(count_before(from_ms)));
             track.shrink_to(2 * track.len());
             !track.is_empty()
         });
+        self.2.retain(|_, rows| {
+            let last = last_late(settings, rows, next - 1);
+            let close_ms = settings.close_of(next - 1);
+            rows.retain(|&(fix, received_ms)| {
+                let position = rest::late_position(settings, fix, received_ms);
+                position.is_some() && (received_ms >= close_ms || position == last)
+            });
+            !rows.is_empty()
+        });
+    }
+
+    fn add_sleepers(&self, settings: &Settings, ask: &Ask, evidence: &mut Evidence) {
+        let silent_at_ms = rest::silent_at_ms(settings, ask.slice);
+        for vehicle in &ask.sleepers {
+            let rows = self.0.get(vehicle).map_or(&[][..], |rows| rows);
+            let through_next = rows.partition_point(|it| it.0.time_ms < silent_at_ms) + 1;
+            let track = Vec::from_iter(rows.iter().take(through_next).map(|it| it.0));
+            let rest = rest::of_track(settings, &track, ask.slice);
+            evidence.rests.extend((!rest.is_empty()).then(|| (vehicle.clone(), rest)));
+            let late = self.2.get(vehicle).and_then(|rows| last_late(settings, rows, ask.slice));
+            evidence.last_late.extend(late.map(|fix| (vehicle.clone(), fix)));
+        }
     }
 
     pub fn answer(&self, settings: &Settings, ask: &Ask) -> Evidence {
@@ -484,6 +533,7 @@ impl Recording {
         let has_saved =
             self.0.values().any(|rows| rows.iter().rev().any(|it| epoch.contains(&it.1)));
         let mut evidence = collector.finish(has_saved);
+        self.add_sleepers(settings, ask, &mut evidence);
         for (at_ms, rows) in self.1.range(epoch).filter(|_| ask.with_alarms) {
             for (id, fix, is_kept) in rows.iter().filter(|it| ask.vehicles.contains(&it.0)) {
                 evidence.alarms.add(settings, (id.as_bytes(), *fix, *at_ms), *is_kept);

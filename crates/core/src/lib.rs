@@ -13,6 +13,7 @@ pub mod geo;
 mod json;
 pub mod nearby;
 pub mod prefetch;
+pub mod rest;
 mod roster;
 mod route_input;
 mod segment;

@@ -117,7 +117,7 @@ impl Local {
             let first_day_ms = REACH_MS + settings.duration_ms;
             let kept_ms = if machine.is_in_first_day(now_ms) { first_day_ms } else { 0 };
             let from_ms = now_ms - kept_ms.max(KEPT_MS + settings.gap_ms_max);
-            self.fixes.forget_before(from_ms..now_ms, now_ms - crate::guard::asleep::SLEEP_MS_MAX);
+            self.fixes.forget_before(&settings, from_ms, slice + 1);
         }
         self.machine = Some(machine);
         entries

@@ -36,6 +36,34 @@ impl Shard {
         }
     }
 
+    /// The recent fixes of each vehicle that has one in some slices, and also has `quiet` of those
+    /// slices in a row without any.
+    pub fn pausing(&self, slices: Range<Slice>, quiet: Slice) -> Vec<(Vehicle, Vec<Fix>)> {
+        let settings = self.settings();
+        let pauses = |slot: &Slot| {
+            let fixes = self.fleet.fixes(*slot, &self.rule);
+            let next_heard = |from: Slice| {
+                let next = fixes.since(settings.start_of(from).max(self.floor_ms)).next();
+                next.map_or(Slice::MAX, |fix| settings.slice_of(fix.time_ms))
+            };
+            let (mut from, mut heard) = (slices.start, next_heard(slices.start));
+            if heard >= slices.end {
+                return false;
+            }
+            while heard < from + quiet {
+                from = heard + 1;
+                if from + quiet > slices.end {
+                    return false;
+                }
+                heard = next_heard(from);
+            }
+            true
+        };
+        let track =
+            |slot| (self.fleet.records[slot as usize].vehicle.clone(), self.recent(slot).collect());
+        (0..self.slots() as Slot).filter(pauses).map(track).collect()
+    }
+
     /// Has the vehicles in some slots counted.
     pub fn collect_counts(&self, slots: Range<usize>, collector: &mut Collector) {
         for slot in slots.start..slots.end.min(self.slots()) {

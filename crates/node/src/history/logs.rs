@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use convoy_core::{Millis, Settings, Slice};
-use convoy_history::{Kind, Period, Span};
+use convoy_history::{Erasure, Kind, Period, Span};
 use convoy_replica::Machine;
 use convoy_service::EpochCause;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,9 @@ pub trait Archivist: Machine {
 
     /// An erasure covers what was received before this, so nothing new may be dated so early.
     fn note_erased(&self, _before_ms: Millis) {}
+
+    /// Forgets what it keeps of a vehicle outside its files. It is called as part of applying the log.
+    async fn erase(&self, _erasure: Erasure) {}
 
     /// What is earlier has expired.
     async fn keep_from_ms(&self, settings: &Settings) -> Millis;

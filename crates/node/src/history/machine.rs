@@ -56,6 +56,7 @@ impl WithHistory {
             Edit::Adopt(all) => all.iter().map(|it| (it.name.clone(), it.span_ms.0)).unzip(),
             _ => Default::default(),
         };
+        let erasure = if let Edit::Erase(erasure) = &edit { Some(erasure.clone()) } else { None };
         {
             let state = &mut *history.state.lock();
             if state.catalog.version != version {
@@ -85,6 +86,9 @@ impl WithHistory {
             }
         }
         history.log.release(&adopted).await;
+        if let Some(erasure) = erasure {
+            history.log.erase(erasure).await;
+        }
         history.changed.notify_one();
         true
     }

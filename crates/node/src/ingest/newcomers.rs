@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,6 +30,8 @@ use crate::rpc::{Call, Result};
 use crate::shard::ShardCopy;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
+/// Sleepers have the memory that the fleet leaves, and hold one part in so many against it.
+const SLEEPERS_PARTS: usize = 8;
 
 #[derive(Default)]
 pub struct Rooms {
@@ -65,6 +68,7 @@ pub async fn ask_fellows(node: Arc<IngestNode>) {
         if let Ok(charter) = node.known_charter() {
             let expire = |it: &mut Ledger| it.expire(&charter.settings, node.guessed_ms());
             node.rooms.ledgers.lock().values_mut().for_each(expire);
+            node.shards.copies().iter().for_each(|copy| node.allot_to_sleepers(copy));
             let (fellows, rooms) = (fellows(&node), &node.rooms.of_fellows);
             rooms.lock().retain(|address, _| fellows.contains(address));
             let ask = async |address: Address| {
@@ -106,9 +110,17 @@ impl IngestNode {
         voters.values().filter_map(known).fold(self.room_a_shard(), usize::min)
     }
 
+    fn allot_to_sleepers(&self, copy: &ShardCopy) {
+        let (room, held) = (self.room_a_shard(), *copy.machine.progress.borrow());
+        let used = held.vehicles.max(held.fixes / FIXES_A_VEHICLE);
+        let unused = room_beside_ids(room, held.long_id_bytes).saturating_sub(used);
+        let bytes_max = unused.max(room / SLEEPERS_PARTS).saturating_mul(BYTES_A_VEHICLE);
+        copy.machine.sleepers_room.bytes_max.store(bytes_max, Relaxed);
+    }
+
     fn fill(&self, copy: &ShardCopy) -> Fill {
         let (held, voters) = (*copy.machine.progress.borrow(), copy.replica.state().voters);
-        let room = room_beside_ids(self.least_room(&voters), held.long_id_bytes);
+        let room = room_for_fleet(self.least_room(&voters), copy);
         let vehicles_max = room.min(self.detects_a_shard(voters.len()));
         Fill { vehicles: held.vehicles, fixes: held.fixes, room, vehicles_max }
     }
@@ -124,7 +136,7 @@ impl IngestNode {
         if held.vehicles >= self.detects_a_shard(copy.replica.state().voters.len()) {
             return Some("it has as many vehicles as its cores can detect in time");
         }
-        (held.vehicles >= room_beside_ids(self.room_a_shard(), held.long_id_bytes))
+        (held.vehicles >= room_for_fleet(self.room_a_shard(), copy))
             .then_some("it has as many vehicles as its memory holds")
     }
 
@@ -137,6 +149,13 @@ impl IngestNode {
         let rooms = Vec::from_iter(voters.values().map(room_at));
         room_at(holder).is_some_and(|room| overfill_alone(fixes, room, &rooms))
     }
+}
+
+/// For how many vehicles there is room beside a shard's sleepers and long IDs.
+fn room_for_fleet(room: usize, copy: &ShardCopy) -> usize {
+    let of_sleepers = copy.machine.sleepers_room.bytes.load(Relaxed) / BYTES_A_VEHICLE;
+    let long_id_bytes = copy.machine.progress.borrow().long_id_bytes;
+    room_beside_ids(room - of_sleepers.min(room / SLEEPERS_PARTS), long_id_bytes)
 }
 
 /// Whether a shard's fixes are more than the largest fleet in `room` would hold, and most of its

@@ -61,6 +61,25 @@ async fn recall(copy: &ShardCopy, ask: &Ask) -> Option<Evidence> {
     is_whole.then(|| collector.finish(has_saved))
 }
 
+/// Adds the rests of the vehicles that the shard holds, and the late positions of those that it founded.
+async fn add_sleepers(node: &ReadNode, copy: &ShardCopy, ask: &Ask, evidence: &mut Evidence) {
+    if ask.sleepers.is_empty() {
+        return;
+    }
+    node.env.background.run(copy.machine.glance(|state| state.sleepers.settler()).await).await;
+    for vehicles in Vec::from_iter(&ask.sleepers).chunks(STEP_VEHICLES) {
+        let look = |State { shard, sleepers, .. }: &State| {
+            for &vehicle in vehicles {
+                let (rest, late) = sleepers.look_up(shard, vehicle, ask.slice);
+                evidence.rests.extend((!rest.is_empty()).then(|| (vehicle.clone(), rest)));
+                evidence.last_late.extend(late.map(|fix| (vehicle.clone(), fix)));
+            }
+        };
+        copy.machine.glance(look).await;
+        tokio::task::yield_now().await;
+    }
+}
+
 /// Adds what a question needs of some blocks. Returns whether they have a fix that was received
 /// since the close before its slice's, and when the first came that is not too early for the question.
 fn record(
@@ -156,7 +175,8 @@ impl ReadEvidence {
             let (has_saved, next_ms) = record(&question, &blocks, &mut recording)?;
             let empty_through =
                 next_ms.map_or(empty_through, |it| empty_through.min(settings.closed_at(it)));
-            let mut evidence = recording.answer(&settings, &question.1);
+            let of_tracks = Ask { sleepers: BTreeSet::new(), ..question.1.clone() };
+            let mut evidence = recording.answer(&settings, &of_tracks);
             let asked = question.1.vehicles.iter();
             evidence.lost_ms = asked.filter_map(|it| lost_ms.map(|ms| (it.clone(), ms))).collect();
             evidence.unreached.retain(|_| !has_saved);
@@ -191,8 +211,10 @@ impl Call for ReadEvidence {
         }
         let mut evidence = match recall(&copy, &self.ask).await {
             Some(evidence) => evidence,
+            None if self.ask.times_ms.is_empty() => self.ask.nothing(),
             None => self.clone().read_archive(node, &copy).await?,
         };
+        add_sleepers(node, &copy, &self.ask, &mut evidence).await;
         let ask = Ask { vehicles: self.heard.clone(), ..self.ask.clone() };
         if ask.with_kept && !ask.vehicles.is_empty() {
             evidence = kept::add(node, (self.shard, &copy), ask.clone(), evidence).await?;
@@ -209,7 +231,7 @@ impl Call for ReadEvidence {
 /// The question for each shard that has a part of the answer.
 fn divide(settings: &Settings, guess: &Guess, ask: &Ask) -> Vec<ReadEvidence> {
     let closed = settings.closed_at(ask.received_ms(settings).start).min(ask.slice - 1);
-    let bare = Ask { vehicles: BTreeSet::new(), ..ask.clone() };
+    let bare = Ask { vehicles: BTreeSet::new(), sleepers: BTreeSet::new(), ..ask.clone() };
     let call = |shard| ReadEvidence {
         shard,
         ask: bare.clone(),
@@ -231,12 +253,20 @@ fn divide(settings: &Settings, guess: &Guess, ask: &Ask) -> Vec<ReadEvidence> {
             }
         }
     }
+    for vehicle in &ask.sleepers {
+        let id = vehicle.as_bytes();
+        for shard in [guess.map().shard_of(id), guess.maps.founder_of(id)] {
+            calls[shard].ask.sleepers.insert(vehicle.clone());
+        }
+    }
     // Of the present, every shard that had a range must say whether it has saved anything.
     let is_present = ask.times_ms.end > settings.end_of(ask.slice);
     let donors = BTreeSet::from_iter(guess.moves_after(closed).map(|it| it.from));
     calls.retain(|it| {
         let had_range = it.shard < guess.map().shards() || donors.contains(&it.shard);
-        !it.heard.is_empty() || (had_range && (is_present || !it.ask.is_empty()))
+        !it.heard.is_empty()
+            || !it.ask.sleepers.is_empty()
+            || (had_range && (is_present || !it.ask.is_empty()))
     });
     calls
 }

@@ -179,7 +179,7 @@ impl Call for ListArchive {
 
 /// [`ListArchive`] for triage, whose alerts must not wait for a silent store.
 #[derive(Serialize, Deserialize)]
-pub struct ListEvidence(Query);
+pub struct ListEvidence(pub(super) Query);
 
 impl Call for ListEvidence {
     const LANE: Lane = Lane::Bulk;
@@ -237,7 +237,7 @@ impl Call for ReadArchive {
 
 /// A read that has not begun.
 type Read<T> = BoxFuture<'static, Result<Vec<T>>>;
-type Reads<T> = BoxStream<'static, Result<Read<T>>>;
+pub(super) type Reads<T> = BoxStream<'static, Result<Read<T>>>;
 /// A batch, and what it must pass at the last moment.
 type Unscreened = (Arc<Screen>, ReceivedBatch);
 
@@ -461,7 +461,11 @@ fn behind(screen: Arc<Screen>, reads: Reads<ReceivedBatch>) -> Reads<Unscreened>
     reads.map_ok(pair).boxed()
 }
 
-async fn read_source(node: Arc<ReadNode>, query: Query, source: Source) -> Result<Reads<Bytes>> {
+pub(super) async fn read_source(
+    node: Arc<ReadNode>,
+    query: Query,
+    source: Source,
+) -> Result<Reads<Bytes>> {
     let group = node.log_of(query.shard)?;
     if let (Source::History(segment), None) = (&source, &query.vehicles) {
         let reader =

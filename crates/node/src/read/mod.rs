@@ -14,6 +14,7 @@ pub mod nearby;
 pub mod pages;
 pub mod paths;
 pub mod published;
+pub mod recall_sleepers;
 pub mod screen;
 pub mod sight;
 pub mod status;

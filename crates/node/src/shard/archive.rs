@@ -21,7 +21,9 @@ use crate::codec::{decode_stored, encode};
 
 /// The version of a shard's checkpoint, which begins with its archive. It also stands for the form of
 /// the log's entries.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
+/// That of releases up to 0.6.1 has the same archive, and no sleepers among its parts.
+const VERSION_WITHOUT_SLEEPERS: u8 = 3;
 const LATE_PREFIX: &str = "late-";
 
 /// Files of one kind, numbered in order.
@@ -94,7 +96,8 @@ impl Archive {
     pub fn load(saved: &[u8]) -> io::Result<Self> {
         match crate::legacy::archive(saved) {
             Some((timely, bounds)) => Ok(Self { timely, bounds, ..Self::default() }),
-            None => decode_stored(VERSION, saved),
+            None => decode_stored(VERSION_WITHOUT_SLEEPERS, saved)
+                .or_else(|_| decode_stored(VERSION, saved)),
         }
     }
 
@@ -105,7 +108,7 @@ impl Archive {
         self.open_span = Some((first_ms.min(received_ms), last_ms.max(received_ms)));
     }
 
-    pub fn push_late(&mut self, header: LateHeader, rows: &[u8]) {
+    pub fn push_late(&mut self, header: LateHeader, rows: Bytes) {
         self.bounds.stamp_ms = self.bounds.stamp_ms.max(header.received_ms);
         self.open_late.push(header, rows);
     }
@@ -204,7 +207,7 @@ mod tests {
         for received_ms in [5, 9] {
             archive.note_saved(received_ms);
             let header = LateHeader { received_ms, erased_before_ms: None, wants_room: false };
-            archive.push_late(header, &[]);
+            archive.push_late(header, Bytes::new());
             assert_eq!(archive.cut(&mut Shard::new(Default::default(), 0, 1, 0))().len(), 2);
         }
         assert_eq!(archive.expire(7), ["fixes-00000000", "late-00000000"]);

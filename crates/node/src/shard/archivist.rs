@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use convoy_core::{Millis, Settings};
-use convoy_history::{Kind, Span};
+use convoy_history::{Erasure, Kind, Span};
 
 use super::ShardMachine;
 use super::archive::kind_of;
@@ -32,6 +32,10 @@ impl Archivist for ShardMachine {
 
     fn note_erased(&self, before_ms: Millis) {
         self.note_erasure(before_ms);
+    }
+
+    async fn erase(&self, erasure: Erasure) {
+        self.change(0, move |state| state.sleepers.erase(erasure, state.shard.next())).await;
     }
 
     async fn keep_from_ms(&self, _: &Settings) -> Millis {

@@ -26,7 +26,7 @@ use tokio::time::timeout;
 use super::{Command, ShardNode, State, erasure};
 use crate::base::BaseNode;
 use crate::chunks::scale_patience;
-use crate::codec::{decode, encode};
+use crate::codec::{decode, encode, split_entry};
 use crate::rpc::{Call, PATIENCE, Result, unavailable};
 
 /// A shard's ranges around one slice, as the `Advance` to that slice tells them.
@@ -55,7 +55,7 @@ impl Ownership {
 pub enum Step {
     /// The payload is a list of ranges.
     Release(Slice),
-    /// The payload is a [`Shipment`].
+    /// The payload is a [`Shipment`], and then the range's sleepers. Releases up to 0.6.1 logged none.
     Adopt(Slice, HashRange),
 }
 
@@ -87,7 +87,7 @@ impl State {
         self.shard.follow(after);
     }
 
-    pub(super) fn take_step(&mut self, step: Step, payload: &[u8]) {
+    pub(super) fn take_step(&mut self, step: Step, payload: &Bytes) {
         let (Step::Release(slice) | Step::Adopt(slice, _)) = step;
         if slice != self.shard.next() || self.shard.map_version().is_some() {
             return;
@@ -100,7 +100,10 @@ impl State {
             }
             Step::Adopt(_, range) if self.shard.ranges().covers(range) => {}
             Step::Adopt(..) => {
-                let Shipment { stamp_ms, trips, vehicles } = decode(payload);
+                let (Shipment { stamp_ms, trips, vehicles }, sleepers) = split_entry(payload);
+                if !sleepers.is_empty() {
+                    self.sleepers.adopt(decode(&sleepers), slice);
+                }
                 self.archive.bounds.stamp_ms = self.archive.bounds.stamp_ms.max(stamp_ms);
                 self.shard.adopt(vehicles);
                 self.trips
@@ -116,7 +119,9 @@ impl State {
         for vehicles in self.shard.release(ranges) {
             let (range, stamp_ms) = (vehicles.range, self.archive.bounds.stamp_ms);
             let trips = self.trips.get_mut().release(range).save().into();
-            self.shipments.insert(range, encode(&Shipment { stamp_ms, trips, vehicles }).into());
+            let sleepers = self.sleepers.release(range, self.shard.next());
+            let shipment = encode(&(Shipment { stamp_ms, trips, vehicles }, sleepers));
+            self.shipments.insert(range, shipment.into());
         }
     }
 }

@@ -31,13 +31,12 @@ pub struct Unfiled {
 }
 
 impl Unfiled {
-    /// It copies the rows, which may be a small part of a large buffer.
-    pub fn push(&mut self, header: LateHeader, rows: &[u8]) {
+    pub fn push(&mut self, header: LateHeader, rows: Bytes) {
         let at_ms = header.received_ms;
-        self.entries.push((at_ms, Bytes::copy_from_slice(rows)));
         self.span = cover(self.span.into_iter().chain([(at_ms, at_ms)]));
         self.bytes += rows.len() + size_of::<(Millis, Bytes)>();
         self.wants_room |= header.wants_room;
+        self.entries.push((at_ms, rows));
     }
 
     pub fn span(&self) -> Option<Span> {

@@ -37,10 +37,11 @@ use super::archive::Archive;
 use super::continuity::Terms;
 use super::handover::Ownership;
 use super::late::LateHeader;
-use super::trips::ShardTrips;
+use super::sleepers::{Room, Sleepers};
+use super::trips::{PARTS_EACH, ShardTrips};
 use super::{Command, TripsOutcome};
 use crate::Compute;
-use crate::codec::{encode, split_entry};
+use crate::codec::{decode, encode, split_entry};
 
 const CHECKPOINT_EVERY_MS: Millis = 60_000;
 /// A larger batch is applied on an urgent thread, so that it holds up no heartbeat.
@@ -56,6 +57,7 @@ pub struct State {
     unloaded: Vec<Bytes>,
     backlog: Backlog,
     pub trips: ShardTrips,
+    pub sleepers: Sleepers,
     /// The outcome of the shard's next slice.
     staged: Option<Bytes>,
     pub archive: Archive,
@@ -109,11 +111,13 @@ pub struct ShardMachine {
     stamp_ms: AtomicI64,
     /// The bound of the latest erasure in the log, as history has told it.
     erased_before_ms: Mutex<Option<Millis>>,
+    pub sleepers_room: Arc<Room>,
 }
 
 impl State {
     fn new(shard: Shard, trips: ShardTrips, archive: Archive) -> Self {
         Self {
+            sleepers: Sleepers::new(*shard.settings()),
             shard,
             unloaded: Vec::new(),
             backlog: Backlog::default(),
@@ -186,6 +190,7 @@ impl State {
 
     /// Returns the work that it has deferred.
     fn advance(&mut self, next: Slice) -> impl FnOnce() + Send + use<> {
+        self.sleepers.follow(&self.shard, next);
         if let Some(outcome) = self.staged.take() {
             let (trips, groups): (TripsOutcome, _) = split_entry(&outcome);
             self.shard.advance(&groups);
@@ -205,7 +210,9 @@ impl State {
         *self.assessment.get_mut() = None;
         *self.brief.get_mut() = None;
         let (settle_labels, trips) = (self.shard.settler(), self.trips.clone());
+        let settle_sleepers = self.sleepers.settler();
         move || {
+            settle_sleepers();
             settle_labels();
             trips.settle();
         }
@@ -216,17 +223,23 @@ impl State {
         &mut self,
         number: i64,
         keep_from_ms: Millis,
+        sleepers_room: Arc<Room>,
     ) -> impl FnOnce() -> Checkpoint + Send + use<> {
         let make_files = self.archive.cut(&mut self.shard);
         let remove_files = self.archive.expire(keep_from_ms.min(self.shard.reload_from_ms()));
         let archive = self.archive.save();
-        let (trips, shard) = (self.trips.capture(number), self.shard.capture());
+        let trips = self.trips.capture(number, self.sleepers.wants_whole());
+        let kept_parts = usize::from(trips.kept_parts * PARTS_EACH);
+        let bounds = (self.shard.next(), keep_from_ms);
+        let save_sleepers = self.sleepers.capture(bounds, kept_parts == 0, sleepers_room);
+        let shard = self.shard.capture();
         move || {
-            let (kept_parts, (head, part)) = (trips.kept_parts.into(), trips.save());
+            let (head, of_trips) = trips.save();
             let state = [encode(&(archive, head)), shard.save()].concat();
             // Its labels would have to be copied if the next slice were folded in meanwhile.
             drop(shard);
-            let (parts, add_files) = (vec![std::future::ready(part).boxed()], make_files());
+            let parts = [of_trips, save_sleepers()].map(|it| std::future::ready(it).boxed()).into();
+            let add_files = make_files();
             Checkpoint {
                 state,
                 kept_parts,
@@ -256,6 +269,7 @@ impl ShardMachine {
             progress: watch::Sender::new(state.progress()),
             stamp_ms: AtomicI64::new(0),
             erased_before_ms: Mutex::default(),
+            sleepers_room: Arc::default(),
             state: Arc::new(RwLock::new(state)),
             has_begun: AtomicBool::new(false),
         }
@@ -353,9 +367,12 @@ impl ShardMachine {
             return false;
         }
         self.note_stamp(header.received_ms);
-        let State { shard, archive, .. } = &mut *self.state.write().await;
+        let State { shard, archive, sleepers, .. } = &mut *self.state.write().await;
         let [from_ms, until_ms] = [0, 1].map(|it| shard.settings().close_of(shard.sealed() + it));
         header.received_ms = header.received_ms.clamp(from_ms, until_ms - 1);
+        // The rows may be a small part of a large buffer.
+        let rows = Bytes::copy_from_slice(rows);
+        sleepers.hear_late(rows.clone(), header.received_ms);
         archive.push_late(header, rows);
         true
     }
@@ -401,6 +418,7 @@ impl ShardMachine {
         // A copy that is catching up must not pile up deferred work.
         let settling = self.settling.lock().take();
         OptionFuture::from(settling).await;
+        let sleepers_room = self.sleepers_room.clone();
         let advance = move |state: &mut State| {
             let is_due = is_due || state.archive.late().wants_room();
             let settle = state.advance(next);
@@ -412,7 +430,7 @@ impl ShardMachine {
             if let Some(episodes) = episodes {
                 state.trips.change(move |trips| trips.take_over(&episodes));
             }
-            (settle, is_due.then(|| state.capture(number, keep_from_ms)))
+            (settle, is_due.then(|| state.capture(number, keep_from_ms, sleepers_room)))
         };
         let (settle, make) = self.change(usize::MAX, advance).await;
         let compute = self.compute.clone();
@@ -465,8 +483,17 @@ impl Machine for ShardMachine {
                 applied.reply = encode(&self.keep_late(header, &payload).await).into();
             }
             Command::Seal(through) => {
-                self.change(0, move |state| state.shard.seal(through.max(state.shard.sealed())))
-                    .await;
+                let seal = move |State { shard, sleepers, .. }: &mut State| {
+                    shard.seal(through);
+                    sleepers.seal(shard.next());
+                };
+                self.change(0, seal).await;
+            }
+            Command::RecallSleepers => {
+                let recall = move |State { shard, sleepers, .. }: &mut State| {
+                    sleepers.recall(shard, decode(&payload));
+                };
+                self.change(usize::MAX, recall).await;
             }
             Command::Stage(slice) if slice == self.progress.borrow().next => {
                 // The first counts, so nothing that arrives after the slice is settled can matter.
@@ -507,9 +534,12 @@ impl Machine for ShardMachine {
         let archive = Archive::load(&archive)?;
         self.note_stamp(archive.bounds.stamp_ms);
         let (trips, shard): (Bytes, Bytes) = split_entry(&shard);
-        let trips = ShardTrips::restore(trips, &files, &self.compute).await?;
+        let (trips, of_sleepers) = ShardTrips::restore(trips, &files, &self.compute).await?;
         let shard =
             self.compute.run(move || Shard::load(&shard)).await.map_err(io::Error::other)?;
+        let (settings, next) = (self.charter.settings, shard.next());
+        let sleepers =
+            self.compute.run(move || Sleepers::restore(settings, &of_sleepers, next)).await?;
         let from_ms = shard.reload_from_ms();
         let recent = archive.files(Kind::Fixes).filter(|(_, (_, last_ms))| *last_ms >= from_ms);
         let mut unloaded = Vec::new();
@@ -522,7 +552,7 @@ impl Machine for ShardMachine {
         }
         let former = {
             let state = &mut *self.state.write().await;
-            let restored = State { unloaded, ..State::new(shard, trips, archive) };
+            let restored = State { unloaded, sleepers, ..State::new(shard, trips, archive) };
             restored.publish(&self.progress);
             std::mem::replace(state, restored)
         };
@@ -561,6 +591,7 @@ mod tests {
             index: 0,
             stamp_ms: Default::default(),
             erased_before_ms: Mutex::default(),
+            sleepers_room: Arc::default(),
             compute: compute.clone(),
             urgent: compute,
             settling: Mutex::default(),

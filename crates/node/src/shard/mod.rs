@@ -12,6 +12,7 @@ pub mod handover;
 pub mod late;
 mod machine;
 pub mod owners;
+pub mod sleepers;
 mod trips;
 mod unfiled;
 
@@ -113,6 +114,8 @@ pub enum Command {
         keep_from_ms: Millis,
         cleaning: Cleaning,
     },
+    /// The payload is a [`sleepers::Recalled`].
+    RecallSleepers,
 }
 
 pub struct ShardCopy {

@@ -22,6 +22,7 @@ mod recall;
 mod repeats;
 mod rest;
 mod returns;
+mod sleepers;
 mod slowness;
 mod stale;
 mod stories;

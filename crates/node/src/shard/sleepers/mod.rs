@@ -1,0 +1,246 @@
+//! Where a shard's vehicles fell silent, and the latest late position of those whose late fixes it keeps.
+//!
+//! The table lies apart from the recent fixes. All that it needs of them is [`Shard::pausing`], once a
+//! slice, so no fix that arrives touches it. Entries of the log only note their changes, which a compute
+//! thread makes afterwards. A checkpoint has the rows that have changed, and every few minutes all.
+//! `journal/sleepers.md` has the reasons.
+
+mod row;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use convoy_core::{Fix, FixBatch, HashRange, Millis, Settings, Slice, Vehicle, rest, vehicle_hash};
+use convoy_detect::{Deferred, Shard};
+use convoy_history::Erasure;
+use serde::{Deserialize, Serialize};
+
+use self::table::{Extract, Table};
+use crate::codec::{decode_stored, encode};
+
+const VERSION: u8 = 1;
+
+/// How much memory a copy's table takes, and may take. Copies need not agree on either.
+pub struct Room {
+    pub bytes: AtomicUsize,
+    pub bytes_max: AtomicUsize,
+}
+
+impl Default for Room {
+    fn default() -> Self {
+        Self { bytes: 0.into(), bytes_max: usize::MAX.into() }
+    }
+}
+
+pub struct Sleepers {
+    settings: Settings,
+    table: Deferred<Table>,
+    /// The batches of late fixes since the last seal, each with when it was received.
+    late: Vec<(Bytes, Millis)>,
+    /// The last checkpoint's next slice, if the next checkpoint can build on that one.
+    saved_before: Option<Slice>,
+    /// After the upgrade from a release without this table, the fixes before this are yet to be recalled.
+    unfilled_before_ms: Option<Millis>,
+}
+
+/// Some rows, in a checkpoint or on their way to another shard.
+#[derive(Serialize, Deserialize)]
+pub struct Part {
+    extract: Extract,
+    unfilled_before_ms: Option<Millis>,
+}
+
+/// What a stretch of history says of the vehicles that the table lacks.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Recalled {
+    /// [`Sleepers::unfilled_before_ms`] when the stretch was chosen, and afterwards.
+    pub unfilled_before_ms: [Option<Millis>; 2],
+    pub last_fixes: BTreeMap<Vehicle, Vec<Fix>>,
+    /// Each with when it was received.
+    pub late: BTreeMap<Vehicle, (Fix, Millis)>,
+}
+
+/// Whether a shard has a vehicle's range, and remembers no fix of it after these.
+fn are_last(shard: &Shard, vehicle: &Vehicle, fixes: &[Fix]) -> bool {
+    let time_ms = |track: &[Fix]| track.last().map(|fix| fix.time_ms);
+    shard.ranges().has(vehicle.as_bytes())
+        && time_ms(&shard.track(vehicle.as_bytes())) <= time_ms(fixes)
+}
+
+/// A backlog has many rows for each vehicle, and only one of them need look at the table.
+fn latest_positions<'a>(
+    settings: &Settings,
+    rows: &'a [u8],
+    received_ms: Millis,
+) -> BTreeMap<&'a [u8], Fix> {
+    let mut latest = BTreeMap::new();
+    for (vehicle, fix) in FixBatch::rows_of(rows) {
+        if let Some(fix) = rest::late_position(settings, fix, received_ms) {
+            let known = latest.entry(vehicle).or_insert(fix);
+            *known = std::cmp::max_by_key(*known, fix, rest::recency);
+        }
+    }
+    latest
+}
+
+impl Sleepers {
+    pub fn new(settings: Settings) -> Self {
+        let table = Deferred::new(Table::new(settings));
+        Self { settings, table, late: Vec::new(), saved_before: None, unfilled_before_ms: None }
+    }
+
+    /// From the parts of a checkpoint whose next slice this is. One of release 0.6.1 or earlier has none.
+    pub fn restore(settings: Settings, parts: &[Bytes], next: Slice) -> io::Result<Self> {
+        let mut table = Table::new(settings);
+        let (mut keep_from_ms, mut unfilled_before_ms) = (Millis::MIN, Some(Millis::MAX));
+        for bytes in parts {
+            let part: Part;
+            (part, keep_from_ms) = decode_stored(VERSION, bytes)?;
+            table.load(part.extract);
+            unfilled_before_ms = part.unfilled_before_ms;
+        }
+        // A later part does not name the rows that have expired since an earlier one.
+        table.expire(next, keep_from_ms);
+        let saved_before = (!parts.is_empty()).then_some(next);
+        let table = Deferred::new(table);
+        Ok(Self { table, saved_before, unfilled_before_ms, ..Self::new(settings) })
+    }
+
+    /// The work of making the changes that are due, after which a look is short.
+    pub fn settler(&self) -> impl FnOnce() + Send + use<> {
+        let table = self.table.clone();
+        move || table.settle()
+    }
+
+    /// The rest and the late position that a sealed slice is given.
+    pub fn look_up(
+        &self,
+        shard: &Shard,
+        vehicle: &Vehicle,
+        slice: Slice,
+    ) -> (Vec<Fix>, Option<Fix>) {
+        if slice <= shard.next() {
+            return self.table.look_up(vehicle, slice);
+        }
+        // Empty slices are published before the shards pass over them.
+        let mut ahead = self.table.of_one(vehicle);
+        ahead.follow(vehicle, shard.track(vehicle.as_bytes()), &(shard.next()..slice));
+        ahead.look_up(vehicle, slice)
+    }
+
+    /// Whether these fixes from history would be a vehicle's first rest.
+    pub fn lacks(&self, shard: &Shard, vehicle: &Vehicle, fixes: &[Fix]) -> bool {
+        are_last(shard, vehicle, fixes) && !self.table.has_rest(vehicle)
+    }
+
+    pub fn unfilled_before_ms(&self) -> Option<Millis> {
+        self.unfilled_before_ms
+    }
+
+    /// Takes the slices that a shard is about to fold in or pass over.
+    pub fn follow(&mut self, shard: &Shard, next: Slice) {
+        self.seal(shard.next());
+        let (slices, quiet) = (shard.next()..next, rest::quiet_slices(&self.settings));
+        let pausing = shard.pausing(slices.start - quiet..slices.end, quiet);
+        if !pausing.is_empty() {
+            self.table.defer(move |table| {
+                pausing.into_iter().for_each(|(id, track)| table.follow(&id, track, &slices));
+            });
+        }
+    }
+
+    /// Takes the rows of a [`FixBatch`] that is kept apart.
+    pub fn hear_late(&mut self, rows: Bytes, received_ms: Millis) {
+        self.late.push((rows, received_ms));
+    }
+
+    /// Enters the late positions so far. It must follow each seal.
+    pub fn seal(&mut self, next: Slice) {
+        let (settings, batches) = (self.settings, std::mem::take(&mut self.late));
+        if batches.is_empty() {
+            return;
+        }
+        self.table.defer(move |table| {
+            for (rows, received_ms) in batches {
+                for (vehicle, fix) in latest_positions(&settings, &rows, received_ms) {
+                    table.hear_late(&Vehicle::from_utf8_lossy(vehicle), fix, received_ms, next);
+                }
+            }
+        });
+    }
+
+    pub fn recall(&mut self, shard: &Shard, mut recalled: Recalled) {
+        let ([before, after], next) = (recalled.unfilled_before_ms, shard.next());
+        if self.unfilled_before_ms != before {
+            return;
+        }
+        self.unfilled_before_ms = after;
+        recalled.last_fixes.retain(|vehicle, fixes| are_last(shard, vehicle, fixes));
+        self.table.defer(move |table| {
+            for (vehicle, fixes) in recalled.last_fixes {
+                table.recall(&vehicle, fixes, next);
+            }
+            for (vehicle, (fix, received_ms)) in recalled.late {
+                table.hear_late(&vehicle, fix, received_ms, next);
+            }
+        });
+    }
+
+    /// The next checkpoint has all rows, so that no earlier part keeps the erased ones on the disk.
+    pub fn erase(&mut self, erasure: Erasure, next: Slice) {
+        self.saved_before = None;
+        self.table.defer(move |table| table.erase(erasure, next));
+    }
+
+    pub fn release(&mut self, range: HashRange, next: Slice) -> Part {
+        self.saved_before = None;
+        let is_leaving = |vehicle: &Vehicle| range.has(vehicle_hash(vehicle.as_bytes()));
+        let extract = self.table.get_mut().release(is_leaving, next);
+        Part { extract, unfilled_before_ms: self.unfilled_before_ms }
+    }
+
+    pub fn adopt(&mut self, part: Part, next: Slice) {
+        self.seal(next);
+        self.unfilled_before_ms = self.unfilled_before_ms.max(part.unfilled_before_ms);
+        self.table.defer(move |table| table.adopt(part.extract, next));
+    }
+
+    pub fn wants_whole(&self) -> bool {
+        self.saved_before.is_none()
+    }
+
+    /// Lets the table expire and shrink, and returns the work of making its part of the checkpoint
+    /// before slice `next`.
+    pub fn capture(
+        &mut self,
+        (next, keep_from_ms): (Slice, Millis),
+        is_whole: bool,
+        room: Arc<Room>,
+    ) -> impl FnOnce() -> Vec<u8> + Send + use<> {
+        let (settings, unfilled_before_ms) = (self.settings, self.unfilled_before_ms);
+        self.table.defer(move |table| {
+            table.expire(next, keep_from_ms);
+            if unfilled_before_ms.is_none() {
+                table.forget_erasures(rest::remembered_from_ms(&settings, next));
+            }
+            if table.shrink_to(room.bytes_max.load(Relaxed)) {
+                tracing::warn!(
+                    "a shard lacks the memory to keep where all its vehicles fell silent"
+                );
+            }
+            room.bytes.store(table.bytes(), Relaxed);
+        });
+        let since = self.saved_before.replace(next).filter(|_| !is_whole).unwrap_or(Slice::MIN);
+        let table = self.table.clone();
+        move || {
+            let part = Part { extract: table.changed_since(since), unfilled_before_ms };
+            encode(&(VERSION, part, keep_from_ms))
+        }
+    }
+}
