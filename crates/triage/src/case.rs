@@ -46,6 +46,11 @@ impl Alert {
         self.last.as_ref().map_or(0, Assessment::alarms).max(1)
     }
 
+    /// Whether it is a silence of a vehicle that may only have sent a wild fix before it parked.
+    pub fn may_be_parked(&self) -> bool {
+        self.last.iter().flat_map(|it| &it.reasons).any(|it| it.0 == Reason::MayBeParked)
+    }
+
     /// Whether it has yet to be assessed as closed.
     pub fn is_open(&self) -> bool {
         self.last.as_ref().is_none_or(|it| !it.is_closed() || it.slice < self.life.raised.0)
@@ -86,6 +91,8 @@ pub struct Case {
     pub is_suspect: bool,
     /// See [`Assessment::alarms`].
     pub alarms: u32,
+    /// See [`Alert::may_be_parked`].
+    pub may_be_parked: bool,
     /// Whether its members' fixes have been asked for.
     is_seen: bool,
 }
@@ -111,7 +118,15 @@ impl Case {
             bygone: None,
         };
         let alarms = kept.map_or(0, Assessment::alarms);
-        Self { alert, assessment, has_ended: false, is_suspect: false, alarms, is_seen: false }
+        Self {
+            may_be_parked: alert.may_be_parked(),
+            alert,
+            assessment,
+            has_ended: false,
+            is_suspect: false,
+            alarms,
+            is_seen: false,
+        }
     }
 
     pub fn after(round: &Round, event: &Event, mut alert: Alert) -> Self {
@@ -267,6 +282,8 @@ impl Case {
             (incident.subject == Subject::Group, round.settings.close_of(round.slice));
         let was_refused = (self.alert.last.as_ref())
             .is_none_or(|last| last.reasons.iter().any(|it| it.0 == Reason::Refused));
+        let is_refused =
+            life.kind == IncidentKind::Silent && was_refused && round.intake == Intake::Refusing;
         let signs = Signs {
             members: &life.vehicles,
             zones: &round.rules.zones_of(*place, time_ms),
@@ -279,9 +296,10 @@ impl Case {
                 0 => Reason::Breach(words),
                 count => Reason::Alarms(words, count),
             }),
-            is_refused: life.kind == IncidentKind::Silent
-                && was_refused
-                && round.intake == Intake::Refusing,
+            excuse: self
+                .may_be_parked
+                .then_some(Reason::MayBeParked)
+                .or(is_refused.then_some(Reason::Refused)),
         };
         if !self.alert.is_gap {
             self.assessment.reasons = priority::reasons(signs, &*round.rules);

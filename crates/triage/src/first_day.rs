@@ -31,6 +31,8 @@ const DISCOVERIES_MS: Millis = 600_000;
 /// Meanwhile, a place in which some members had long been standing gets this long to prove a depot.
 const YARD_HOLD_MS: Millis = 900_000;
 const NEWCOMERS_MAX: usize = 32;
+/// Stands for the start of the first day, until that has come.
+pub const NOT_BEGUN_MS: Millis = Millis::MAX;
 
 /// What may yet show that a group stands in a depot.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -95,7 +97,15 @@ pub struct Meeting {
 
 impl State {
     pub fn is_in_first_day(&self, now_ms: Millis) -> bool {
-        now_ms - self.head.learning_since_ms < DAY_MS
+        now_ms - DAY_MS < self.head.learning_since_ms
+    }
+
+    /// Only groups that stand teach places. So the day begins with the first, and not with a stray old
+    /// row, or with a cluster that then waits for its feed.
+    pub fn begin_first_day(&mut self, now_ms: Millis) {
+        if !self.stands.is_empty() {
+            self.head.learning_since_ms = self.head.learning_since_ms.min(now_ms);
+        }
     }
 
     /// Takes a group that has stood alone for long enough, but that was not seen to drive there.
@@ -218,20 +228,37 @@ pub fn ask_for_approaches(round: &mut Round) -> Ask {
 
 #[cfg(test)]
 mod tests {
-    use convoy_core::{Roster, Settings};
+    use convoy_core::{Group, Kind, Roster, Settings};
 
-    use crate::places::DAY_MS;
+    use super::*;
     use crate::{Machine, Seed};
+
+    const FIRST: Slice = 180_000_000;
+
+    fn standing_since(born: Slice) -> Roster {
+        let (vehicle, place) = (Vehicle::from("van"), Point::from_degrees(50.0, 8.0));
+        let group = Group { kind: Kind::Stationary, vehicles: vec![vehicle.clone()], place };
+        Roster { groups: [(GroupId { born, vehicle }, group)].into() }
+    }
 
     #[test]
     fn the_first_day_does_not_begin_again_at_a_restart_though_nothing_was_learnt() {
-        let (settings, first) = (Settings::default(), 180_000_000);
-        let end_ms = settings.end_of(first) + DAY_MS;
-        let mut machine = Machine::new(&settings, first, Roster::default(), Seed::default());
-        for restart in 1..3 {
+        let settings = Settings::default();
+        let end_ms = settings.end_of(FIRST) + DAY_MS;
+        let mut machine = Machine::new(&settings, FIRST, standing_since(FIRST), Seed::default());
+        for (restart, roster) in [(1, Roster::default()), (2, standing_since(FIRST + 200))] {
             machine = Machine::load([machine.save(true)], Roster::default());
-            machine.skip_to(&settings, first + 100 * restart, Roster::default());
+            machine.skip_to(&settings, FIRST + 100 * restart, roster);
             assert!(machine.is_in_first_day(end_ms - 1) && !machine.is_in_first_day(end_ms));
         }
+    }
+
+    #[test]
+    fn the_days_before_any_group_stands_are_not_the_first() {
+        let (settings, later) = (Settings::default(), FIRST + 20_000);
+        let end_ms = settings.end_of(later) + DAY_MS;
+        let mut machine = Machine::new(&settings, FIRST, Roster::default(), Seed::default());
+        machine.skip_to(&settings, later, standing_since(later));
+        assert!(machine.is_in_first_day(end_ms - 1) && !machine.is_in_first_day(end_ms));
     }
 }

@@ -73,7 +73,8 @@ pub fn is_frozen(track: &[Fix]) -> bool {
     says_it_drives(last) || (cruised && lost_m.abs() < braking_m - NOISE_M)
 }
 
-fn leg(track: &[Fix]) -> &[Fix] {
+/// Its last fixes that span [`LEG_MS`], or all.
+pub fn leg(track: &[Fix]) -> &[Fix] {
     let last_ms = track.last().map(|fix| fix.time_ms);
     &track[track.partition_point(|fix| Some(fix.time_ms + LEG_MS) <= last_ms).saturating_sub(1)..]
 }
@@ -104,10 +105,18 @@ fn path_m(mut track: &[Fix]) -> f64 {
 }
 
 /// Whether its last leg alone says that it was driving.
-pub fn seems_to_drive(track: &[Fix]) -> bool {
+fn seems_to_drive(track: &[Fix]) -> bool {
     let [from, .., last] = leg(track) else { return false };
     let leg_ms = (last.time_ms - from.time_ms).max(LEG_MS);
     distance_m(from, last) * 3_600.0 / leg_ms as f64 >= DRIVING_KMH_MIN
+}
+
+/// The same, or whether its last fix alone has left the place where it stood. A slow tracker's last leg
+/// may be mostly that stand.
+pub fn may_drive(track: &[Fix]) -> bool {
+    let [stand @ .., stood, last] = track else { return false };
+    let has_stood = !stand.is_empty() && stand.iter().all(|fix| !are_apart(fix, stood));
+    seems_to_drive(track) || (has_stood && are_apart(stood, last))
 }
 
 /// Whether the speed that a tracker gave is that of driving.

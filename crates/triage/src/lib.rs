@@ -23,6 +23,7 @@ mod local;
 mod look;
 mod machine;
 mod motion;
+mod outage;
 mod places;
 mod priority;
 mod rules;

@@ -16,7 +16,7 @@ use crate::guard::alarms::Counted;
 use crate::guard::{Inquiry, Patrol};
 use crate::look::{self, Look};
 use crate::places::day_of;
-use crate::silence::OPEN_MS_MAX;
+use crate::silence::{Hearing, OPEN_MS_MAX};
 use crate::standing::{SETTLED_MS, Stand};
 use crate::state::{Changes, Seed, State, walk};
 use crate::{
@@ -65,10 +65,7 @@ pub struct Round {
     pub meetings: Vec<Meeting>,
     /// The groups that have ended in what may be a depot, and where they stood.
     pub partings: Vec<(GroupId, Point)>,
-    /// Those that are watched at its close or were within it, in order.
-    pub watched: Vec<Vehicle>,
-    /// How many of the watched vehicles still report.
-    pub heard: usize,
+    pub hearing: Hearing,
     pub patrol: Patrol,
     pub counted: Counted,
 }
@@ -100,7 +97,7 @@ pub enum Step {
 
 impl Round {
     fn new(slice: Slice, settings: Settings, rules: Arc<dyn Rules>, intake: Intake) -> Self {
-        let (roster, ended, tracks, cases, meetings, partings, watched, heard, patrol) =
+        let (roster, ended, tracks, cases, meetings, partings, hearing, patrol) =
             Default::default();
         Self {
             slice,
@@ -113,8 +110,7 @@ impl Round {
             cases,
             meetings,
             partings,
-            watched,
-            heard,
+            hearing,
             patrol,
             counted: Counted::new(),
         }
@@ -141,7 +137,7 @@ impl Machine {
     /// One that begins after a slice which had these groups.
     pub fn new(settings: &Settings, slice: Slice, roster: Roster, seed: Seed) -> Self {
         let mut state = State::default();
-        state.head.learning_since_ms = seed.learning_since_ms.unwrap_or(settings.end_of(slice));
+        state.head.learning_since_ms = seed.learning_since_ms.unwrap_or(first_day::NOT_BEGUN_MS);
         state.head.unwatched_from_ms = seed.unwatched_from_ms;
         seed.places.into_iter().for_each(|(square, usage)| state.places.put(square, usage));
         for (id, life, last) in seed.alerts {
@@ -272,6 +268,7 @@ impl Machine {
                 stands.put(id.clone(), stand);
             }
         }
+        self.state.begin_first_day(settings.end_of(slice));
         self.roster = roster;
     }
 
@@ -334,10 +331,7 @@ impl Machine {
         let released =
             state.guards.keys().filter(move |it| plans(it).is_none() && !leaving.contains(*it));
         patrol.released = released.cloned().collect();
-        watched.extend(unwatched);
-        watched.sort();
-        let mut round =
-            Round { patrol, watched, roster, ..Round::new(slice, settings, rules, intake) };
+        let mut round = Round { patrol, roster, ..Round::new(slice, settings, rules, intake) };
         if day_of(round.end_ms()) != day_of(settings.start_of(slice)) {
             state.places.forget(round.end_ms());
             state.calls.expire(round.end_ms());
@@ -345,6 +339,7 @@ impl Machine {
         }
         state.note_visits(&round.roster, events);
         events.iter().for_each(|event| state.apply(&mut round, event));
+        state.begin_first_day(round.end_ms());
         state.learn_places(&round);
         let (mut ask, stands) = (round.ask(), state.due_stands(&round));
         let mut vehicles = state.summon(&mut round);

@@ -109,6 +109,8 @@ pub enum Reason {
     Alarms(String, u32),
     Suspect,
     Presses(Presses),
+    /// Only a silent vehicle's last fix shows it on the move, and that may be wild. It earns no points.
+    MayBeParked,
 }
 
 impl fmt::Display for Reason {
@@ -120,6 +122,9 @@ impl fmt::Display for Reason {
             Self::Together { minutes } => write!(f, "together for {minutes} min"),
             Self::NewlyWatched => f.write_str("just raised"),
             Self::Refused => f.write_str("unheard: positions were refused"),
+            Self::MayBeParked => {
+                f.write_str("it may be parked: only its last position shows it moving")
+            }
             Self::Jumped => f.write_str("suspect: positions have jumped, as spoofed ones do"),
             Self::Suspect => {
                 f.write_str("suspect: positions have jumped or coincide, as spoofed ones do")
@@ -145,8 +150,8 @@ pub struct Signs<'a> {
     /// 0 for a single vehicle.
     pub together_ms: Millis,
     pub others_near: Option<u32>,
-    /// Whether it is a silence that refusals may explain.
-    pub is_refused: bool,
+    /// What else than a jammer may explain a silence.
+    pub excuse: Option<Reason>,
     pub breach: Option<Reason>,
 }
 
@@ -161,12 +166,15 @@ pub fn reasons(signs: Signs, rules: &dyn Rules) -> Vec<(Reason, u32)> {
     let is_empty = signs.others_near.is_some_and(|others| others <= EMPTY_ROAD_OTHERS_MAX);
     let zone = signs.zones.iter().find(|it| weights.risk_zones.contains(*it)).cloned();
     let is_new = watched.is_some()
-        && !signs.is_refused
+        && signs.excuse.is_none()
         && signs.age_ms.is_some_and(|age_ms| age_ms < NEW_MS);
     let all = [
         (watched.map(Reason::Watched), weights.watched),
         (is_new.then_some(Reason::NewlyWatched), weights.newly_watched),
-        (signs.silent.filter(|_| !signs.is_refused).map(Reason::Silent), weights.silent_member),
+        (
+            signs.silent.filter(|_| signs.excuse.is_none()).map(Reason::Silent),
+            weights.silent_member,
+        ),
         (zone.map(Reason::RiskZone), weights.risk_zone),
         (signs.on_trip_alert.map(Reason::TripAlert), weights.trip_alert),
         (Some(Reason::Together { minutes }), for_time),
@@ -179,6 +187,6 @@ pub fn reasons(signs: Signs, rules: &dyn Rules) -> Vec<(Reason, u32)> {
     // It is the alert's evidence, so it is listed even if it earns nothing.
     reasons.extend(signs.breach.map(|reason| (reason, weights.breach)));
     reasons.sort_by_key(|(_, points)| std::cmp::Reverse(*points));
-    reasons.extend(signs.is_refused.then_some((Reason::Refused, 0)));
+    reasons.extend(signs.excuse.map(|reason| (reason, 0)));
     reasons
 }

@@ -1,9 +1,12 @@
-//! Finds the watched vehicles that go silent while they move.
+//! Finds the guarded vehicles that go silent while they move.
+//!
+//! A gap is judged by the fixes from before a slice's end. Those have all arrived by its close, so a
+//! tracker's delay does not decide whether it is a silence. Later fixes only end it sooner.
 //!
 //! A silence's ID follows from its last fix. Only vehicles whose reports have begun to falter are
 //! remembered; the others' fixes are all in each slice's evidence.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use convoy_core::evidence::{Ask, Evidence, Tracks};
 use convoy_core::{Fix, Millis, Settings, Vehicle};
@@ -12,15 +15,14 @@ use serde::{Deserialize, Serialize};
 use crate::case::Case;
 use crate::last_leg::{self, LEG_MS, was_driving};
 use crate::machine::{Round, VIEW_MS};
+use crate::outage::{Cause, Feed, Pulse};
 use crate::state::{State, walk};
-use crate::{IncidentId, SilenceEnd, Subject, motion};
+use crate::{IncidentId, Reason, SilenceEnd, Subject, motion};
 
 pub const OPEN_MS_MAX: Millis = 6 * 3_600_000;
 /// Fixes are kept for this long before the last, to tell the speed from.
 const KEPT_MS: Millis = 30_000;
-/// If more than this many go silent on the move at once, and more than still report, the feed may have failed.
-const OUTAGE_VEHICLES_MIN: usize = 20;
-/// They then get this much longer to report again, and so many of the rest are raised in a slice.
+/// Those in an outage get this much longer to report again, and so many of the rest are raised in a slice.
 const OUTAGE_WAIT_MS: Millis = 300_000;
 const OUTAGE_RAISED_MAX: usize = 100;
 
@@ -38,10 +40,19 @@ pub enum Intake {
     Stopped,
 }
 
-/// What is known of one watched vehicle.
+/// What a slice finds of the silences before it raises them.
+#[derive(Default)]
+pub struct Hearing {
+    /// Those that are heard after the slice's end. If that is steadily, each has its first such fix.
+    returns: BTreeMap<Vehicle, Option<Fix>>,
+    /// Those of which the next slices will tell whether they are in an outage.
+    undecided: BTreeSet<Vehicle>,
+}
+
+/// What is known of one guarded vehicle.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Watch {
-    /// Its latest.
+    /// Its latest before the slice's end.
     fixes: Vec<Fix>,
     /// Those before a gap, while the later ones cannot tell if it drives.
     before_gap: Vec<Fix>,
@@ -64,7 +75,16 @@ fn step_ms_max(settings: &Settings) -> Millis {
 fn latest<'a>(settings: &Settings, track: &'a [Fix]) -> &'a [Fix] {
     let last_ms = track.last().map(|fix| fix.time_ms);
     let stale = track.partition_point(|fix| Some(fix.time_ms + KEPT_MS) <= last_ms);
-    match &track[stale.saturating_sub(1)..] {
+    let first = match track {
+        // It takes a third fix to show that a slow tracker stood before its last.
+        [.., a, b, c]
+            if (b.time_ms - a.time_ms).max(c.time_ms - b.time_ms) <= step_ms_max(settings) =>
+        {
+            stale.saturating_sub(1).min(track.len() - 3)
+        }
+        _ => stale.saturating_sub(1),
+    };
+    match &track[first..] {
         // Fixes on both sides of a gap give no speed, unless they show that it has stayed put.
         kept @ [first, second, ..]
             if second.time_ms - first.time_ms > step_ms_max(settings)
@@ -129,18 +149,56 @@ impl Watch {
         }
     }
 
+    /// How long its tracker last took between two fixes, if it reports steadily.
+    fn step_ms(&self, settings: &Settings) -> Option<Millis> {
+        let steps_ms =
+            last_leg::leg(self.track()).windows(2).map(|it| it[1].time_ms - it[0].time_ms);
+        steps_ms.max().filter(|step_ms| *step_ms <= step_ms_max(settings))
+    }
+
+    /// The longest gap that is no silence. A tunnel leaves one that is up to two steps longer than itself,
+    /// so a slow tracker gets that much more.
+    fn gap_ms_max(&self, settings: &Settings) -> Millis {
+        let slower_ms = self.step_ms(settings).map_or(0, |step_ms| (step_ms - LEG_MS).max(0));
+        settings.gap_ms_max + 2 * slower_ms
+    }
+
+    /// Whether half of that has passed.
+    fn falters(&self, round: &Round) -> bool {
+        self.heard_ms() < round.end_ms() - self.gap_ms_max(&round.settings) / 2
+    }
+
+    fn pulse(&self, round: &Round) -> Option<Pulse> {
+        let last = self.fixes.last()?;
+        Some(Pulse {
+            heard_ms: last.time_ms,
+            expected_ms: last.time_ms + self.step_ms(&round.settings)?,
+            has_stopped: self.falters(round),
+            place: last.point,
+        })
+    }
+
+    /// The first fix after its last, if with these later ones it reports steadily again.
+    fn return_in(&self, settings: &Settings, later: &[Fix]) -> Option<Fix> {
+        let mut ahead = self.clone();
+        ahead.take(settings, later);
+        let last_ms = self.last().map(|fix| fix.time_ms);
+        let first = ahead.track().iter().find(|fix| Some(fix.time_ms) > last_ms);
+        first.copied().filter(|_| tells(ahead.track()))
+    }
+
     /// Whether its silence is to be judged now.
     fn is_due(&self, round: &Round) -> bool {
         !self.is_judged
-            && self.heard_ms() < round.end_ms() - round.settings.gap_ms_max
+            && self.heard_ms() < round.end_ms() - self.gap_ms_max(&round.settings)
             && self.grace_ms.is_none_or(|it| it == 0)
     }
 
-    /// Whether later slices need more of it than their evidence has.
-    fn is_needed(&self, round: &Round) -> bool {
-        let is_brisk =
-            self.fixes.windows(2).all(|it| it[1].time_ms - it[0].time_ms <= VIEW_MS - KEPT_MS);
-        let reports = self.heard_ms() >= round.end_ms() && is_brisk && tells(&self.fixes);
+    /// Whether later slices need more of it than their evidence has. `next` is its first later fix.
+    fn is_needed(&self, round: &Round, next: Option<&Fix>) -> bool {
+        let times_ms = Vec::from_iter(self.fixes.iter().chain(next).map(|fix| fix.time_ms));
+        let is_brisk = times_ms.windows(2).all(|it| it[1] - it[0] <= VIEW_MS - KEPT_MS);
+        let reports = next.is_some() && is_brisk && tells(&self.fixes);
         let is_over = self.is_judged
             && self.heard_ms() < round.end_ms() - step_ms_max(&round.settings).max(VIEW_MS);
         !reports && !is_over
@@ -148,32 +206,44 @@ impl Watch {
 }
 
 impl State {
-    /// Takes the watched vehicles' fixes.
+    /// Takes the guarded vehicles' fixes.
     pub fn keep_watch(&mut self, round: &mut Round, evidence: &Evidence) {
         let is_deaf = round.intake != Intake::Open && !evidence.has_saved;
         self.head.deaf_slice = is_deaf.then_some(round.slice).or(self.head.deaf_slice);
         let open = self.alerts.keys().filter(|id| id.subject == Subject::Silent);
         let open = BTreeSet::from_iter(open.map(|id| &id.vehicle));
-        self.watches.retain(|vehicle, _| round.watched.binary_search(vehicle).is_ok());
+        let guarded =
+            BTreeSet::from_iter(round.patrol.vehicles.keys().chain(&round.patrol.leaving));
+        self.watches.retain(|vehicle, _| guarded.contains(vehicle));
         let (mut known, mut tracks) = (walk(&self.watches), walk(&evidence.tracks));
-        let mut changed = Vec::new();
-        for vehicle in std::mem::take(&mut round.watched) {
-            let before = known(&vehicle);
+        let (mut changed, mut pulses) = (Vec::new(), Vec::new());
+        for vehicle in guarded {
+            let before = known(vehicle);
             let mut watch = before.cloned().unwrap_or_default();
-            if let Some(fixes) = tracks(&vehicle) {
-                watch.take(&round.settings, fixes);
+            let seen = tracks(vehicle).map_or(&[][..], |it| it);
+            let (past, later) =
+                seen.split_at(seen.partition_point(|it| it.time_ms < round.end_ms()));
+            if !past.is_empty() {
+                watch.take(&round.settings, past);
             }
             // A flood that is refused must not hide the vehicles of a quiet shard for good.
             let is_turned_away = round.intake == Intake::Refusing
-                && evidence.unreached.contains(&vehicle)
+                && evidence.unreached.contains(vehicle)
                 && watch.heard_ms() > round.end_ms() - round.settings.gap_ms_max - OUTAGE_WAIT_MS;
             if !watch.is_judged {
                 watch.listen(&round.settings, is_deaf || is_turned_away);
             }
-            round.heard += usize::from(watch.heard_ms() >= round.end_ms());
-            match !watch.fixes.is_empty() && (open.contains(&vehicle) || watch.is_needed(round)) {
-                true => changed.push((vehicle, Some(watch))),
-                false => changed.extend(before.map(|_| (vehicle, None))),
+            pulses.extend(watch.pulse(round));
+            if !later.is_empty() && (open.contains(vehicle) || watch.falters(round)) {
+                round
+                    .hearing
+                    .returns
+                    .insert(vehicle.clone(), watch.return_in(&round.settings, later));
+            }
+            let is_needed = open.contains(vehicle) || watch.is_needed(round, later.first());
+            match is_needed && !watch.fixes.is_empty() {
+                true => changed.push((vehicle.clone(), Some(watch))),
+                false => changed.extend(before.map(|_| (vehicle.clone(), None))),
             }
         }
         drop(known);
@@ -181,6 +251,29 @@ impl State {
             match watch {
                 Some(watch) => self.watches.put(vehicle, watch),
                 None => _ = self.watches.remove(&vehicle),
+            }
+        }
+        self.hold_in_outages(round, pulses);
+    }
+
+    /// Holds them as soon as they falter, since others may be back before the slowest fall due.
+    fn hold_in_outages(&mut self, round: &mut Round, pulses: Vec<Pulse>) {
+        let unheld = self.watches.iter().filter(|(_, it)| !it.is_judged && !it.is_held);
+        let stopped = unheld.filter_map(|(vehicle, watch)| {
+            Some((vehicle.clone(), watch.pulse(round).filter(|pulse| pulse.has_stopped)?))
+        });
+        let stopped = Vec::from_iter(stopped);
+        if stopped.is_empty() {
+            return;
+        }
+        let feed = Feed::new(pulses, round.settings.gap_ms_max / 2);
+        for (vehicle, pulse) in stopped {
+            match feed.cause(&pulse) {
+                Cause::Own => {}
+                Cause::Undecided => _ = round.hearing.undecided.insert(vehicle),
+                Cause::Outage => {
+                    self.watches.edit(&vehicle).expect("it has a pulse").is_held = true
+                }
             }
         }
     }
@@ -197,12 +290,17 @@ impl State {
     }
 
     fn end_silence(&self, round: &mut Round, id: &IncidentId) {
-        let Some(silence) = self.alerts[id].last.as_ref().and_then(|it| it.silence) else { return };
+        let Some(last) = &self.alerts[id].last else { return };
+        let Some(silence) = last.silence else { return };
+        let is_guarded = round.patrol.vehicles.contains_key(&id.vehicle);
+        let was_watched = last.reasons.iter().any(|it| matches!(it.0, Reason::Watched(_)));
         let watch = self.watches.get(&id.vehicle).filter(|it| tells(it.track()));
-        let later =
-            watch.into_iter().flat_map(Watch::track).find(|it| it.time_ms > silence.last_fix_ms);
+        let track = watch.into_iter().flat_map(Watch::track);
+        let ahead = round.hearing.returns.get(&id.vehicle).into_iter().flatten();
+        let later = track.chain(ahead).find(|it| it.time_ms > silence.last_fix_ms);
         let (why, place) = match later {
-            _ if !round.rules.is_watched(&id.vehicle) => (SilenceEnd::Unwatched, None),
+            _ if !is_guarded && was_watched => (SilenceEnd::Unwatched, None),
+            _ if !is_guarded => (SilenceEnd::Unguarded, None),
             Some(fix) => (SilenceEnd::Reported, Some(fix.point)),
             None if (round.slice - id.born) * round.settings.slice_ms < OPEN_MS_MAX => return,
             None => (SilenceEnd::TimedOut, None),
@@ -215,7 +313,7 @@ impl State {
     /// Asks for the last fixes of the silent vehicles whose places cannot tell if they were driving.
     pub fn ask_for_speeds(&self, round: &Round) -> Ask {
         let doubtful = self.watches.iter().filter(|(_, it)| {
-            it.is_due(round) && !it.was_driving() && last_leg::seems_to_drive(it.track())
+            it.is_due(round) && !it.was_driving() && last_leg::may_drive(it.track())
         });
         let (vehicles, times_ms): (_, Vec<_>) =
             doubtful.filter_map(|(id, it)| Some((id.clone(), it.last()?.time_ms))).unzip();
@@ -225,44 +323,62 @@ impl State {
         Ask { slice: round.slice, times_ms, vehicles, with_speeds: true, ..Ask::default() }
     }
 
+    /// Whether a gap that is already over may have been the cluster's or the feed's.
+    fn excuses(&self, settings: &Settings, watch: &Watch) -> bool {
+        let deaf_until_ms = self.head.deaf_slice.map(|slice| settings.close_of(slice));
+        watch.is_held || watch.grace_ms.is_some() || deaf_until_ms > Some(watch.heard_ms())
+    }
+
     /// Raises the silences that have come to be longer than a track can bridge.
     pub fn raise_silences(&mut self, round: &mut Round, with_speeds: &Tracks) {
-        let due = self.watches.iter().filter(|(_, it)| it.is_due(round));
+        let due = self.watches.iter().filter(|(vehicle, watch)| {
+            let is_back = round.hearing.returns.contains_key(*vehicle);
+            watch.is_due(round)
+                && !round.hearing.undecided.contains(*vehicle)
+                && !(is_back && self.excuses(&round.settings, watch))
+        });
         let mut due = Vec::from_iter(due.map(|(id, it)| (id.clone(), it.clone())));
-        for (vehicle, watch) in &mut due {
-            let (last_ms, given) = (watch.last().map(|it| it.time_ms), with_speeds.get(vehicle));
-            let last = given.into_iter().flatten().find(|it| Some(it.time_ms) == last_ms);
-            watch.is_confirmed |= last.is_some_and(last_leg::says_it_drives);
-            watch.is_judged = !watch.was_driving();
-        }
         due.sort_by_key(|(_, watch)| watch.heard_ms());
-        let silent = due.iter().filter(|(_, it)| !it.is_judged).count();
-        let is_outage = silent > OUTAGE_VEHICLES_MIN.max(round.heard);
-        let (overdue_ms, mut raised) =
-            (round.end_ms() - round.settings.gap_ms_max - OUTAGE_WAIT_MS, 0);
+        let overdue_ms = round.end_ms() - round.settings.gap_ms_max - OUTAGE_WAIT_MS;
+        let mut released = 0;
         for (vehicle, mut watch) in due {
-            if let Some(last) = watch.last().filter(|_| !watch.is_judged) {
-                watch.is_held = (is_outage || watch.is_held)
-                    && (last.time_ms >= overdue_ms || raised >= OUTAGE_RAISED_MAX);
-                watch.is_judged = !watch.is_held;
-                raised += usize::from(watch.is_judged);
-                if watch.is_judged {
-                    self.raise_silence(round, &vehicle, last, watch.track());
-                }
+            let last = watch.last().expect("a watch has a fix");
+            let mut given = with_speeds.get(&vehicle).into_iter().flatten();
+            let with_speed = given.find(|it| it.time_ms == last.time_ms && it.speed_cms.is_some());
+            watch.is_confirmed |= with_speed.is_some_and(last_leg::says_it_drives);
+            // One wild last fix looks the same as setting off, unless the tracker gives its speed.
+            let may_have_set_off = with_speed.is_none() && last_leg::may_drive(watch.track());
+            let is_silent = watch.was_driving() || may_have_set_off;
+            let waits =
+                watch.is_held && (last.time_ms >= overdue_ms || released >= OUTAGE_RAISED_MAX);
+            if is_silent && !waits {
+                released += usize::from(watch.is_held);
+                self.raise_silence(round, &vehicle, &watch, last);
             }
+            watch.is_judged = !(is_silent && waits);
+            watch.is_held &= !watch.is_judged;
             self.watches.put(vehicle, watch);
         }
     }
 
-    fn raise_silence(&self, round: &mut Round, vehicle: &Vehicle, last: Fix, track: &[Fix]) {
+    fn raise_silence(&self, round: &mut Round, vehicle: &Vehicle, watch: &Watch, last: Fix) {
         let born = round.settings.slice_of(last.time_ms + round.settings.gap_ms_max);
         let id = IncidentId { born, vehicle: vehicle.clone(), subject: Subject::Silent };
         // An earlier release may have raised it.
-        if !self.alerts.contains_key(&id) {
-            let mut case = Case::of_silence(round.slice, &id, last);
-            let leg = [(vehicle.clone(), last_leg::of(track).to_vec())].into();
-            case.assessment.motion = motion(&leg, std::slice::from_ref(vehicle), last.time_ms);
-            round.cases.insert(id, case);
+        if self.alerts.contains_key(&id) {
+            return;
         }
+        let mut case = Case::of_silence(round.slice, &id, last);
+        let leg = [(vehicle.clone(), last_leg::of(watch.track()).to_vec())].into();
+        case.assessment.motion = motion(&leg, std::slice::from_ref(vehicle), last.time_ms);
+        case.may_be_parked = !watch.was_driving();
+        // It stands in for `dark`, which has a breach's points. A watch has enough of its own.
+        if watch.was_driving() && !round.rules.is_watched(vehicle) {
+            case.alert.breach = Some("it went silent while it moved".into());
+        }
+        if let Some(&Some(back)) = round.hearing.returns.get(vehicle) {
+            case.end_silence(round, SilenceEnd::Reported, Some(back.point));
+        }
+        round.cases.insert(id, case);
     }
 }

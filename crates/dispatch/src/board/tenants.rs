@@ -136,6 +136,7 @@ fn reason_for(reason: &Reason, id: &IncidentId, watched: Option<Such>) -> Option
         | Reason::Together { .. }
         | Reason::EmptyRoad
         | Reason::Refused
+        | Reason::MayBeParked
         | Reason::Jumped
         | Reason::Suspect => Some(reason.clone()),
         _ => None,

@@ -123,7 +123,11 @@ impl Writer<'_> {
             data["released"] = release(assessment.place, now);
         }
         // A silence can end in the slice in which it starts.
-        let mark = if has_ended && slice == incident.born { 'e' } else { 'a' };
+        let mark = if has_ended && (slice == incident.born || slice == assessment.raised) {
+            'e'
+        } else {
+            'a'
+        };
         let mut key = format!("{mark}{:016x}", xxh3_64(incident.to_string().as_bytes()));
         if !has_ended && assessment.alarms() > 1 {
             key += &format!("x{}", assessment.alarms());

@@ -223,7 +223,8 @@ fn a_new_leader_tells_a_large_steady_token_from_a_flood() {
 fn long_ids_count_against_the_room_for_vehicles_until_they_are_gone() {
     run_all(0..1, async |seed| {
         let cluster = Cluster::found_with_a_small_node(seed, 7_200_000).await;
-        for (id_bytes, room) in [(128, 7_200_000 / (600 + 8 * 128)), (24, 12_000)] {
+        // Once they are gone, where they fell silent takes all the eighth that sleepers may hold.
+        for (id_bytes, room) in [(128, 7_200_000 / (600 + 8 * 128)), (24, 12_000 / 8 * 7)] {
             sleep(seconds(60.0)).await;
             let mut saved = 0;
             for row in 0..75 {

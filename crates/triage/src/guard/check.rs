@@ -159,7 +159,9 @@ impl State {
             guard.contact.miss(round);
         }
         // That watch sees the later fixes, so it is done with a gap before the guard is.
-        let is_silent = round.patrol.open(vehicle, Subject::Silent).next().is_some();
+        // One that may be parked ranks too low to stand in for `dark`.
+        let is_silent =
+            round.patrol.open(vehicle, Subject::Silent).any(|id| !self.alerts[id].may_be_parked());
         guard.contact.is_silence = !guard.contact.last.is_empty()
             && (is_silent
                 || (guard.contact.is_silence

@@ -36,7 +36,8 @@ fn a_tenants_short_limit_hides_no_breach_of_the_services() {
     let found = |orders: Orders, times_s: &[i64]| {
         let story = Story::new(0, motorway(), orders);
         let mut local = Local::new(&Default::default(), -1);
-        let fix = |s: i64| Fix::new(1_000 * s, place([15.0 * s as f64, 0.0]));
+        // It stands, so no silence takes the place of the service's `dark`.
+        let fix = |s: i64| Fix::new(1_000 * s, place([0.0, 0.0]));
         local.fixes.add(b"v0", times_s.iter().map(|s| (fix(*s), 1_000 * s)));
         in_words(&Vec::from_iter((0..130).flat_map(|it| story.take(&mut local, it))))
     };

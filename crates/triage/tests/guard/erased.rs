@@ -50,7 +50,8 @@ fn a_sleepers_yard_is_forgotten_only_if_its_fixes_there_are_erased() {
 
 #[test]
 fn a_breach_ends_with_the_fixes_that_it_rests_on_and_the_guard_goes_on() {
-    let orders = forbidding([3_000, -300, 90_000, 300]);
+    let mut orders = forbidding([3_000, -300, 90_000, 300]);
+    orders.plan.as_mut().unwrap().dark_ms_max = Some(300_000);
     let story = Story::new(1_300, off(300, 1_000, motorway()), orders);
     for seed in seeds() {
         let words = in_words(&play(&story, &story.record(seed, true)));

@@ -6,6 +6,7 @@ mod crowds;
 mod edits;
 mod erased;
 mod rough_tracks;
+mod silences;
 mod stage;
 mod towns;
 mod watches;
@@ -354,16 +355,6 @@ fn open_N351_late_fixes_show_that_a_sleeper_had_left_before_its_plan() {
     let add =
         |local: &mut Local| fixes.iter().for_each(|it| local.fixes.add_kept(b"v0", *it, 900_000));
     assert_eq!(stolen_asleep_with(Orders::default(), 0, add), "", "N351");
-}
-
-#[test]
-#[should_panic(expected = "N211")]
-#[allow(non_snake_case)]
-fn open_N211_lateness_does_not_decide_whether_a_gap_is_a_silence() {
-    let story = Story::new(400, off(100, 180, motorway()), watched());
-    let counts =
-        [false, true].map(|late| (0..20).filter(|it| story.play(*it, late).is_empty()).count());
-    assert_eq!(counts[0], counts[1], "N211");
 }
 
 #[test]

@@ -212,14 +212,6 @@ fn a_queue_that_a_truck_drives_up_to_is_company_however_far_it_creeps() {
 }
 
 #[test]
-#[should_panic(expected = "W11")]
-#[allow(non_snake_case)]
-fn open_W11_a_truck_that_is_cut_off_one_fix_after_setting_off_is_silent() {
-    let story = Story::new(500, off(331, 999, way(&[(300, 0, 0), (400, 1_400, 0)])), watched());
-    assert!((0..20).all(|seed| !story.play(seed, false).is_empty()), "W11");
-}
-
-#[test]
 fn a_hop_between_two_halts_is_not_taken_for_full_speed() {
     // It gains and loses two metres a second in each second, and repeats its position once it stands.
     let hop = |cruise_s: f64| -> Way {

@@ -77,7 +77,7 @@ fn silences(entries: &[Entry]) -> Vec<bool> {
 
 #[test]
 fn a_silence_within_a_watch_is_raised_once_and_ends_with_it() {
-    for (ended_s, owed) in [(105, &[][..]), (175, &[false, true]), (700, &[false, true])] {
+    for (ended_s, owed) in [(105, &[][..]), (215, &[false, true]), (700, &[false, true])] {
         let story = Story::new(900, off(150, NEVER, motorway()), watched());
         let story = story.then(ended_s + 50, Orders::default());
         for seed in seeds() {
