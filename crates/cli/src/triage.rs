@@ -57,9 +57,9 @@ impl TriageArgs {
 }
 
 pub struct Triage {
-    local: Local,
+    pub local: Local,
     rules: Arc<dyn Rules>,
-    settings: Settings,
+    pub settings: Settings,
     changes: Vec<SettingsChange>,
     /// How often each row came that may have been kept, less the times that it was saved.
     unsaved: BTreeMap<Row, u32>,
@@ -138,8 +138,6 @@ impl Triage {
 
 #[cfg(test)]
 mod tests {
-    use convoy_core::evidence::Ask;
-
     use super::*;
 
     #[test]
@@ -152,9 +150,8 @@ mod tests {
         triage.add_alarms(&[batch]);
         rows[1..].iter().for_each(|it| triage.add(b"t", *it, 100_000));
         triage.take(&SliceEvents { slice: 5, events: Vec::new() });
-        let ask =
-            Ask { slice: 5, vehicles: ["t".into()].into(), with_alarms: true, ..Ask::default() };
-        let arrived = &triage.local.fixes.answer(&settings, &ask).alarms.0["t"];
-        assert_eq!((&arrived.kept[..], arrived.alarms.len()), (&rows[..1], 1));
+        let fixes = &triage.local.fixes;
+        assert_eq!(fixes.alarms_in(0..200_000).count(), 1);
+        assert_eq!(fixes.positions(&settings, &"t".into(), 100_000).len(), rows.len());
     }
 }

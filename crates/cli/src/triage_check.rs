@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Error, Result, bail, ensure};
 use convoy_client::{AlertQuery, Client, Method};
 use convoy_core::{Millis, ReceivedBatch, Slice, SliceEvents};
-use convoy_dispatch::{RuleFiles, TriageInputs};
+use convoy_dispatch::{AlarmPage, RuleFiles, TriageInputs};
 use convoy_service::Charter;
 use futures::TryStreamExt;
 use serde_json::Value;
@@ -22,6 +22,8 @@ pub struct TriageCheck<'a> {
     runtime: &'a Runtime,
     triage: Triage,
     inputs: TriageInputs,
+    /// How far the ledger of alarms has been read.
+    last_alarm: u64,
     query: AlertQuery,
     /// The cluster's events that have been read up to a slice, but not yet matched.
     unmatched: VecDeque<Value>,
@@ -66,6 +68,7 @@ impl<'a> TriageCheck<'a> {
             runtime,
             triage: Triage::new(charter.settings, charter.changes.clone(), rules.finish(), first),
             inputs: TriageInputs::default(),
+            last_alarm: 0,
             query: AlertQuery { triage: true, ..AlertQuery::after_slice(first - 1) },
             unmatched: VecDeque::new(),
             through: first - 1,
@@ -94,6 +97,9 @@ impl<'a> TriageCheck<'a> {
     pub fn expect(&mut self, events: &SliceEvents) -> Result<()> {
         self.read_through(events.slice)?;
         let text = self.triage.take_under(|slice| self.inputs.of(slice), events);
+        if let Some(fault) = self.triage.local.alarm_fault() {
+            bail!("by slice {}, {fault}", events.slice);
+        }
         let text = String::from_utf8(text.into_values().flatten().collect())?;
         let mut lines = text.lines();
         loop {
@@ -129,8 +135,23 @@ impl<'a> TriageCheck<'a> {
             }
             self.through = page.next.through();
             self.read_inputs()?;
+            self.read_alarms()?;
         }
         Ok(())
+    }
+
+    fn read_alarms(&mut self) -> Result<()> {
+        loop {
+            let path = format!("/v1/triage/alarms/{}", self.last_alarm);
+            let page =
+                AlarmPage::read(&get(self.client, self.runtime, &path)?).map_err(Error::msg)?;
+            let is_last = page.is_last();
+            self.last_alarm = page.through;
+            self.triage.local.follow_alarms(&self.triage.settings, page.entries);
+            if is_last {
+                return Ok(());
+            }
+        }
     }
 
     fn read_inputs(&mut self) -> Result<()> {

@@ -94,6 +94,9 @@ impl Alarms {
     /// Any alarm whose name is not known.
     pub const OTHER: Self = Self(1);
     pub const SOS: Self = Self(2);
+    /// Those that may be a button: `other`, `sos` and `general`. The rest are states, which trackers
+    /// repeat for as long as they last.
+    pub const PRESSED: Self = Self(0b111);
     /// How many bits the names take.
     pub const BITS: u32 = NAMES.len() as u32;
 

@@ -8,7 +8,6 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::arrivals::Arrivals;
 use crate::{Fix, Millis, Point, Settings, Slice, Vehicle, rest, vehicle_hash};
 
 /// How far from a place the vehicles around it may be.
@@ -58,9 +57,8 @@ pub struct Ask {
     pub leads: Vec<Lead>,
     /// Whether the fixes must have the speeds that their trackers gave. Only the archive has those.
     pub with_speeds: bool,
+    /// Whether [`Evidence::erased_ms`] is wanted.
     pub with_alarms: bool,
-    /// Whether the vehicles' late positions are wanted too.
-    pub with_kept: bool,
     /// Of whom to take a [`Census`].
     pub sample: Option<Sample>,
 }
@@ -165,10 +163,6 @@ pub struct Around {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Evidence {
     pub tracks: Tracks,
-    /// If alarms are asked for, the vehicles' own since the close before this slice's.
-    pub alarms: Arrivals,
-    /// If they are asked for, the late positions that were received before the close.
-    pub kept: Tracks,
     /// The [`rest`] of each sleeper that was silent at [`rest::silent_at_ms`].
     pub rests: Tracks,
     /// Each sleeper's latest late position that was received before the close.
@@ -236,34 +230,9 @@ fn add_name<T: Ord>(all: &mut Vec<T>, name: T, most: usize) {
 }
 
 impl Evidence {
-    /// Takes the late rows of the vehicles that are asked for, in any order.
-    pub fn add_kept<'a>(
-        &mut self,
-        (settings, ask): (&Settings, &Ask),
-        rows: impl IntoIterator<Item = (&'a Vehicle, Fix, Millis)>,
-    ) {
-        for (vehicle, fix, received_ms) in rows {
-            if ask.times_ms.contains(&fix.time_ms)
-                && received_ms < settings.close_of(ask.slice)
-                && !fix.on_track(received_ms, settings.ahead_ms_max).is_unplaced()
-            {
-                self.kept
-                    .entry(vehicle.clone())
-                    .or_default()
-                    .push(Fix::new(fix.time_ms, fix.point));
-            }
-        }
-        for track in self.kept.values_mut() {
-            track.sort_by_key(|it| (it.time_ms, it.point));
-            track.dedup();
-        }
-    }
-
     /// Adds another shard's answer.
     pub fn merge(mut self, mut other: Self) -> Self {
         self.tracks.append(&mut other.tracks);
-        self.alarms.merge(other.alarms);
-        self.kept.append(&mut other.kept);
         self.rests.append(&mut other.rests);
         self.last_late.append(&mut other.last_late);
         self.lost_ms.append(&mut other.lost_ms);
@@ -470,6 +439,27 @@ impl Recording {
         self.1.entry(received_ms).or_default().push((Vehicle::from_utf8_lossy(vehicle), fix, true));
     }
 
+    /// The rows with alarms that were received in a window, timely or kept.
+    pub fn alarms_in(
+        &self,
+        window: Range<Millis>,
+    ) -> impl Iterator<Item = (&Vehicle, Fix, Millis)> {
+        let rows = self.1.range(window);
+        let rows =
+            rows.flat_map(|(at_ms, rows)| rows.iter().map(|(id, fix, _)| (id, *fix, *at_ms)));
+        rows.filter(|it| !it.1.alarms.is_empty())
+    }
+
+    /// A vehicle's timely and kept positions that were received by an instant, in no order.
+    pub fn positions(&self, settings: &Settings, vehicle: &Vehicle, by_ms: Millis) -> Vec<Fix> {
+        let timely = self.0.get(vehicle).into_iter().flatten().filter(|it| it.1 <= by_ms);
+        let kept = self.1.range(..=by_ms).flat_map(|(at_ms, rows)| {
+            let own = rows.iter().filter(|it| it.2 && it.0 == *vehicle);
+            own.map(|it| it.1.on_track(*at_ms, settings.ahead_ms_max))
+        });
+        timely.map(|it| it.0).chain(kept).filter(|it| !it.is_unplaced()).collect()
+    }
+
     /// When the first alarm or kept fix was received, from an instant on.
     pub fn next_arrival_ms(&self, from_ms: Millis) -> Option<Millis> {
         self.1.range(from_ms..).next().map(|it| *it.0)
@@ -534,19 +524,6 @@ impl Recording {
             self.0.values().any(|rows| rows.iter().rev().any(|it| epoch.contains(&it.1)));
         let mut evidence = collector.finish(has_saved);
         self.add_sleepers(settings, ask, &mut evidence);
-        for (at_ms, rows) in self.1.range(epoch).filter(|_| ask.with_alarms) {
-            for (id, fix, is_kept) in rows.iter().filter(|it| ask.vehicles.contains(&it.0)) {
-                evidence.alarms.add(settings, (id.as_bytes(), *fix, *at_ms), *is_kept);
-            }
-        }
-        evidence.alarms.finish();
-        if ask.with_kept {
-            let rows = self.1.range(ask.received_ms(settings).start..).flat_map(|(at_ms, rows)| {
-                let asked = rows.iter().filter(|it| it.2 && ask.vehicles.contains(&it.0));
-                asked.map(|(id, fix, _)| (id, *fix, *at_ms))
-            });
-            evidence.add_kept((settings, ask), rows);
-        }
         evidence
     }
 }

@@ -3,7 +3,6 @@
 //! Nothing here reads a clock, a file or a socket. `docs/definition.md` defines the terms.
 
 mod alarm;
-pub mod arrivals;
 mod batch;
 mod delivery;
 mod event;

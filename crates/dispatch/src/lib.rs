@@ -40,6 +40,7 @@ use convoy_api::{Aliases, Lane, Places, Tenant, Viewer};
 use convoy_service::Service;
 use utoipa::OpenApi;
 
+pub use self::alarms::verify::AlarmPage;
 pub use self::rules::files::RuleFiles;
 pub use self::triage::inputs::TriageInputs;
 
@@ -103,6 +104,7 @@ type Shared = axum::extract::State<Arc<Dispatch>>;
     tags::endpoints::post,
     triage::feed::get,
     triage::inputs::get,
+    alarms::verify::get,
     triage::weights::get,
     triage::weights::put,
     vehicles::search,
@@ -206,6 +208,7 @@ impl Dispatch {
             .route("/v1/search", get(incidents::search::get))
             .route("/v1/triage", get(triage::feed::get))
             .route("/v1/triage/inputs/{after}", get(triage::inputs::get))
+            .route("/v1/triage/alarms/{after}", get(alarms::verify::get))
             .route("/v1/priorities", get(triage::weights::get).put(triage::weights::put))
             .route(
                 "/v1/tags",
@@ -241,6 +244,7 @@ impl Dispatch {
             tokio::select! {
                 () = until(false) => {}
                 () = webhooks::run_endpoints(self) => {}
+                () = alarms::run(self) => {}
                 () = triage::run(self) => {}
                 () = rules::old_plans::settle_all(self) => {}
                 () = console::writes::sweep_for_ever(&*self.service) => {}

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use convoy_core::arrivals::Arrivals;
 use convoy_core::evidence::{Ask, Evidence};
 use convoy_core::{
     Fix, FixBatch, Millis, Point, ReceivedBatch, Roster, RouteInput, Slice, Vehicle,
@@ -88,13 +87,13 @@ impl Service for Node {
         let mut ingested = ingest::gateway::save(&self.ingest, ticket, &fixes).await;
         read::erased::spare_stored(&self.reads, &fixes, &mut ingested).await;
         self.base.meters.count(&ingested.verdicts);
-        read::bell::ring(&self.reads, alarmed);
+        read::bell::ring(&self.reads, alarmed).await;
         ingested
     }
 
     async fn keep_alarms(&self, alarms: FixBatch) -> Ingested {
         let ingested = ingest::gateway::keep_alarms(&self.ingest, &alarms).await;
-        read::bell::ring(&self.reads, read::bell::alarmed(&alarms));
+        read::bell::ring(&self.reads, read::bell::alarmed(&alarms)).await;
         ingested
     }
 
@@ -200,8 +199,19 @@ impl Service for Node {
         read::bell::hear(&self.reads).await
     }
 
-    async fn alarms(&self, slice: Slice, vehicles: Vec<Vehicle>) -> Result<Arrivals> {
-        Ok(read::evidence::alarms::so_far(&self.reads, slice, vehicles).await?)
+    fn alarm_shards(&self) -> usize {
+        self.base.view().map_or(0, |view| view.topology.shard_maps.extent())
+    }
+
+    fn alarm_shards_of(&self, vehicle: &[u8]) -> Vec<usize> {
+        read::alarms::shards_of(&self.reads, vehicle).unwrap_or_default()
+    }
+
+    async fn alarm_rows(
+        &self,
+        query: convoy_service::AlarmQuery,
+    ) -> Result<convoy_service::AlarmRows> {
+        Ok(read::alarms::read(&self.reads, query).await?)
     }
 
     async fn evidence(&self, ask: Ask) -> Result<Evidence> {

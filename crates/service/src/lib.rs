@@ -3,6 +3,7 @@
 //! Any node answers every call, asking its peers where it must.
 
 mod admission;
+mod alarms;
 mod charter;
 mod code;
 mod descent;
@@ -22,7 +23,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use convoy_core::arrivals::Arrivals;
 use convoy_core::evidence::{Ask, Evidence};
 use convoy_core::{Fix, FixBatch, Millis, Point, ReceivedBatch, Roster, Slice, SliceEvents};
 use convoy_core::{RouteInput, Vehicle, Verdict};
@@ -30,6 +30,7 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
 pub use admission::{Admission, Bounds, Source, Ticket};
+pub use alarms::{AlarmQuery, AlarmRows, WantedAlarms};
 pub use charter::{
     CLUSTER_VERSIONS, Charter, ClusterVersion, FIFTH_VERSION, FIRST_VERSION, FOURTH_VERSION,
     SECOND_VERSION, THIRD_VERSION, VersionChange,
@@ -386,9 +387,19 @@ pub trait Service: Send + Sync + 'static {
         std::future::pending().await
     }
 
-    /// Those of some vehicles' [`Evidence::alarms`] that are already stored, before the slice has closed.
-    async fn alarms(&self, _: Slice, _: Vec<Vehicle>) -> Result<Arrivals> {
-        Ok(Arrivals::default())
+    /// Every shard that has ever stored a row has a lower number.
+    fn alarm_shards(&self) -> usize {
+        0
+    }
+
+    /// The shards that may have just stored an alarm of this vehicle.
+    fn alarm_shards_of(&self, _vehicle: &[u8]) -> Vec<usize> {
+        Vec::new()
+    }
+
+    /// It needs no other shard, and no slice to be published.
+    async fn alarm_rows(&self, _: AlarmQuery) -> Result<AlarmRows> {
+        Err(ServiceError::Rejected("this service has no shards".into()))
     }
 
     /// What the saved fixes say of a slice that has closed. The answer never changes, unless

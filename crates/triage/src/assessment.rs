@@ -119,22 +119,28 @@ impl Assessment {
 
     /// How many of a tracker's alarms it tells of. Whoever has seen fewer has yet to see the latest.
     pub fn alarms(&self) -> u32 {
-        self.presses().map_or(0, |it| it.count)
+        let count = |(reason, _): &(Reason, _)| match reason {
+            Reason::Presses(presses) => presses.count,
+            Reason::Alarms(_, count) => *count,
+            _ => 0,
+        };
+        self.reasons.iter().map(count).sum()
     }
 
     /// The tracker's alarms, if it is an alert of those.
     pub fn presses(&self) -> Option<Cow<'_, Presses>> {
+        let is_alarm = self.incident.subject.rule() == Some(Rule::Alarm);
         self.reasons.iter().find_map(|(reason, _)| match reason {
             Reason::Presses(presses) => Some(Cow::Borrowed(presses)),
-            Reason::Alarms(words, count) => {
-                let words_apart = words.replace([' ', '(', ')'], ",");
-                let names = Alarms::named_in(words_apart.as_bytes());
-                let names = if names.is_empty() { Alarms::OTHER } else { names };
-                let (words, count) = (words.clone(), *count);
-                Some(Cow::Owned(Presses { words, count, names, listed: Vec::new() }))
-            }
+            Reason::Alarms(words, count) => Some(Cow::Owned(Presses::of_words(words, *count))),
+            Reason::Breach(words) if is_alarm => Some(Cow::Owned(Presses::of_words(words, 1))),
             _ => None,
         })
+    }
+
+    /// Whether it is the alert of a tracker that has sent an SOS.
+    pub fn has_sos(&self) -> bool {
+        self.presses().is_some_and(|it| it.names.contains(Alarms::SOS))
     }
 
     pub fn priority(&self) -> u32 {

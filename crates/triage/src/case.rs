@@ -6,6 +6,7 @@ use convoy_core::evidence::Around;
 use convoy_core::{Event, Fix, GroupChange, GroupId, Millis, Point, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
+use crate::ledger::Presses;
 use crate::look::{self, CREEPING_KMH, Look};
 use crate::machine::{Earlier, Round};
 use crate::motion::{are_together, move_alike};
@@ -39,11 +40,6 @@ pub struct Alert {
 impl Alert {
     pub fn new(life: Life, last: Option<Assessment>) -> Self {
         Self { life, last, left: Vec::new(), is_gap: false, breach: None }
-    }
-
-    /// How many of a tracker's alarms it tells of. One that release 0.6.0 raised counts as one.
-    pub fn alarms(&self) -> u32 {
-        self.last.as_ref().map_or(0, Assessment::alarms).max(1)
     }
 
     /// Whether it is a silence of a vehicle that may only have sent a wild fix before it parked.
@@ -89,8 +85,8 @@ pub struct Case {
     pub has_ended: bool,
     /// Whether its positions may be spoofed. That is only a mark, since true ones can look the same.
     pub is_suspect: bool,
-    /// See [`Assessment::alarms`].
-    pub alarms: u32,
+    /// The tracker's alarms, if it is an alert of those.
+    pub presses: Option<Presses>,
     /// See [`Alert::may_be_parked`].
     pub may_be_parked: bool,
     /// Whether its members' fixes have been asked for.
@@ -117,14 +113,14 @@ impl Case {
             ruling: None,
             bygone: None,
         };
-        let alarms = kept.map_or(0, Assessment::alarms);
+        let presses = kept.and_then(Assessment::presses).map(|it| it.into_owned());
         Self {
             may_be_parked: alert.may_be_parked(),
             alert,
             assessment,
             has_ended: false,
             is_suspect: false,
-            alarms,
+            presses,
             is_seen: false,
         }
     }
@@ -292,10 +288,8 @@ impl Case {
             age_ms: (!is_closed).then_some(age_ms),
             together_ms: if is_group { age_ms + round.settings.duration_ms } else { 0 },
             others_near: *others_near,
-            breach: self.alert.breach.clone().map(|words| match self.alarms {
-                0 => Reason::Breach(words),
-                count => Reason::Alarms(words, count),
-            }),
+            breach: (self.presses.clone().map(Reason::Presses))
+                .or_else(|| self.alert.breach.clone().map(Reason::Breach)),
             excuse: self
                 .may_be_parked
                 .then_some(Reason::MayBeParked)
@@ -306,7 +300,11 @@ impl Case {
         }
         self.assessment.reasons.extend(self.is_suspect.then_some((Reason::Suspect, 0)));
         let ruling = Ruling::new(&*round.rules, life, time_ms);
-        self.assessment.ruling = Some(Ruling { closed: is_closed, ..ruling });
+        let muted = match &self.presses {
+            Some(presses) => presses.is_muted(&*round.rules, &life.vehicles[0], time_ms),
+            None => ruling.muted,
+        };
+        self.assessment.ruling = Some(Ruling { closed: is_closed, muted, ..ruling });
     }
 
     fn is_news(&self) -> bool {

@@ -103,6 +103,11 @@ pub trait Rules: Send + Sync {
     fn mutes_places(&self, raised: Point, now: Point, time_ms: Millis) -> bool;
 
     fn mutes_vehicle(&self, vehicle: &Vehicle, time_ms: Millis) -> bool;
+
+    /// Those that the vehicle's mutes name.
+    fn muted_alarms(&self, _vehicle: &Vehicle, _time_ms: Millis) -> convoy_core::Alarms {
+        convoy_core::Alarms::NONE
+    }
 }
 
 impl dyn Rules + '_ {

@@ -7,6 +7,8 @@ use convoy_core::evidence::{Evidence, Recording};
 use convoy_core::{Event, Millis, Settings, Slice, SliceEvents, Vehicle};
 
 use crate::first_day::REACH_MS;
+use crate::ledger::local::Ledger;
+use crate::ledger::{AlarmEntry, Terms};
 use crate::{Entry, Input, Intake, Machine, Rules, Seed};
 
 /// How often the fixes are dropped that no question can reach any more.
@@ -35,13 +37,38 @@ pub struct Local {
     pub fixes: Recording,
     /// It is away only within [`Self::take`].
     machine: Option<Machine>,
+    ledger: Ledger,
 }
 
 impl Local {
     /// One that begins after a slice which had no groups.
     pub fn new(settings: &Settings, slice: Slice) -> Self {
         let machine = Machine::new(settings, slice, Default::default(), Seed::default());
-        Self { fixes: Recording::default(), machine: Some(machine) }
+        Self::resume(settings, machine)
+    }
+
+    /// One that goes on from a saved state, which may be an earlier release's.
+    pub fn resume(settings: &Settings, machine: Machine) -> Self {
+        let ledger = Ledger::Own(machine.alarm_sheets(settings));
+        Self { fixes: Recording::default(), machine: Some(machine), ledger }
+    }
+
+    /// Has it take a cluster's entries in place of deciding alarms itself. Give each before its row's slice is taken.
+    pub fn follow_alarms(&mut self, settings: &Settings, entries: Vec<AlarmEntry>) {
+        if let Ledger::Own(_) = self.ledger {
+            self.ledger = Ledger::Given(Default::default());
+        }
+        if let Ledger::Given(audit) = &mut self.ledger {
+            entries.into_iter().for_each(|it| audit.add(settings, it));
+        }
+    }
+
+    /// The first way in which those entries have differed from the stored rows.
+    pub fn alarm_fault(&self) -> Option<&str> {
+        match &self.ledger {
+            Ledger::Own(_) => None,
+            Ledger::Given(audit) => audit.fault.as_deref(),
+        }
     }
 
     pub fn machine(&mut self) -> &mut Machine {
@@ -61,6 +88,7 @@ impl Local {
             let next_ms = self.fixes.next_arrival_ms(settings.close_of(slice - 1));
             let empty =
                 next_ms.map_or(Slice::MAX, |it| settings.closed_at(it)).min(events.slice - 1);
+            let empty = self.ledger.next_slice().map_or(empty, |it| empty.min(it - 1));
             // A tag that changes in the last of them bears on the fixes to come.
             let empty =
                 empty - crate::slices(&settings, crate::IN_DOUBT_MS + settings.lateness_ms) - 1;
@@ -106,9 +134,14 @@ impl Local {
             self.machine().pass_over(&settings, slice);
             return Vec::new();
         }
+        let open_from = self.machine().slice() + 1;
+        let terms = Terms { settings: &settings, rules: &*rules, open_from };
+        let alarms = self.ledger.take(terms, &self.fixes);
         let input = Input { events, settings, rules, intake };
         let machine = self.machine.take().expect("it is back after each slice");
-        let (machine, entries) = machine.run(input, |ask| Evidence {
+        let mut turn = machine.take(input);
+        turn.hear(alarms);
+        let (machine, entries) = turn.run(|ask| Evidence {
             unreached: unreached.clone(),
             ..self.fixes.answer(&settings, ask)
         });

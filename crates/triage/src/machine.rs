@@ -3,25 +3,23 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use convoy_core::arrivals::Arrivals;
 use convoy_core::evidence::{Ask, Evidence, Tracks};
 use convoy_core::{
-    Alarms, Ending, Event, Group, GroupChange, GroupEvent, GroupId, Kind, Millis, Point, Roster,
-    Settings, Slice, SliceEvents, Vehicle,
+    Ending, Event, Group, GroupChange, GroupEvent, GroupId, Kind, Millis, Point, Roster, Settings,
+    Slice, SliceEvents, Vehicle,
 };
 
 use crate::case::{Alert, Case};
 use crate::first_day::{self, Meeting};
-use crate::guard::alarms::Counted;
 use crate::guard::{Inquiry, Patrol};
+use crate::ledger::{AlarmEntry, Sheet};
 use crate::look::{self, Look};
 use crate::places::day_of;
 use crate::silence::{Hearing, OPEN_MS_MAX};
 use crate::standing::{SETTLED_MS, Stand};
 use crate::state::{Changes, Seed, State, walk};
 use crate::{
-    Assessment, Entry, IncidentId, IncidentKind, Intake, Life, Plans, Rules, Subject, Visit,
-    change_members, is_end,
+    Entry, IncidentId, IncidentKind, Intake, Life, Rules, Subject, Visit, change_members, is_end,
 };
 
 /// How far before a slice's end its evidence begins. The shards have that in memory for three more slices.
@@ -67,7 +65,8 @@ pub struct Round {
     pub partings: Vec<(GroupId, Point)>,
     pub hearing: Hearing,
     pub patrol: Patrol,
-    pub counted: Counted,
+    /// The ledger's entries for it, until they are copied.
+    pub alarms: Vec<AlarmEntry>,
 }
 
 /// What an answer is awaited for.
@@ -112,7 +111,7 @@ impl Round {
             partings,
             hearing,
             patrol,
-            counted: Counted::new(),
+            alarms: Vec::new(),
         }
     }
 
@@ -152,7 +151,6 @@ impl Machine {
     pub fn load(saved: impl IntoIterator<Item = Changes>, roster: Roster) -> Self {
         let mut state = State::default();
         saved.into_iter().for_each(|changes| state.load(changes));
-        state.adopt_old_alarms();
         Self { state, roster }
     }
 
@@ -272,48 +270,9 @@ impl Machine {
         self.roster = roster;
     }
 
-    /// Those of some vehicles that the next slice will guard if the rules stay, each with its plans.
-    pub fn will_guard<'a>(
-        &self,
-        settings: &Settings,
-        rules: &dyn Rules,
-        vehicles: impl Iterator<Item = &'a Vehicle>,
-    ) -> Plans {
-        Patrol::foresee(settings, self.slice() + 1, rules, vehicles)
-    }
-
-    /// Whether one of these alarms is likely to raise an alert, if it is sent now.
-    pub fn heeds(
-        &self,
-        guarded: &Plans,
-        vehicle: &Vehicle,
-        alarms: Alarms,
-        now_ms: Millis,
-    ) -> bool {
-        self.state.heeds(guarded, vehicle, alarms, now_ms)
-    }
-
-    /// The alerts for some alarms that have arrived since the last close. The next slice raises
-    /// each of them under the same ID, whatever else arrives or changes. `tracks` place those that
-    /// have no position. `guarded` is from [`Self::will_guard`]. `counted` has what earlier calls for
-    /// that slice have counted, and gains the rest.
-    pub fn foresee(
-        &self,
-        settings: Settings,
-        rules: Arc<dyn Rules>,
-        guarded: Plans,
-        alarms: &Arrivals,
-        tracks: &Tracks,
-        counted: &mut Counted,
-    ) -> Vec<Assessment> {
-        let mut round = Round::new(self.slice() + 1, settings, rules, Intake::Open);
-        (round.patrol.vehicles, round.counted) = (guarded, std::mem::take(counted));
-        self.state.raise_alarms(&mut round, alarms, tracks);
-        *counted = std::mem::take(&mut round.counted);
-        let cases = std::mem::take(&mut round.cases).into_values();
-        let entries = cases
-            .filter_map(|it| it.conclude(&round, &BTreeMap::new(), &mut |_, _, _| Vec::new()).1);
-        entries.map(|it| it.assessment).collect()
+    /// What a release without a ledger of alarms has left for it.
+    pub fn alarm_sheets(&self, settings: &Settings) -> BTreeMap<Vehicle, Sheet> {
+        self.state.alarm_sheets(settings)
     }
 
     /// Begins the next slice.
@@ -335,7 +294,6 @@ impl Machine {
         if day_of(round.end_ms()) != day_of(settings.start_of(slice)) {
             state.places.forget(round.end_ms());
             state.calls.expire(round.end_ms());
-            state.forget_alarms(round.end_ms());
         }
         state.note_visits(&round.roster, events);
         events.iter().for_each(|event| state.apply(&mut round, event));
@@ -363,13 +321,16 @@ impl Machine {
         Turn { state, round, stage: Stage::Tracks(stands), ask }
     }
 
-    /// Takes the next slice, for a caller that has the fixes at hand.
-    pub fn run(
-        self,
-        input: Input,
-        mut evidence: impl FnMut(&Ask) -> Evidence,
-    ) -> (Self, Vec<Entry>) {
-        let mut turn = Box::new(self.take(input));
+    /// Takes the next slice, which has no alarms, for a caller that has the fixes at hand.
+    pub fn run(self, input: Input, evidence: impl FnMut(&Ask) -> Evidence) -> (Self, Vec<Entry>) {
+        self.take(input).run(evidence)
+    }
+}
+
+impl Turn {
+    /// Answers all its questions.
+    pub fn run(self, mut evidence: impl FnMut(&Ask) -> Evidence) -> (Machine, Vec<Entry>) {
+        let mut turn = Box::new(self);
         loop {
             let answer = if turn.ask.is_empty() { turn.ask.nothing() } else { evidence(&turn.ask) };
             match turn.answer(answer, &mut |_, _, _| Vec::new()) {
@@ -378,23 +339,20 @@ impl Machine {
             }
         }
     }
-}
 
-impl Turn {
     /// An empty question is answered by [`Ask::nothing`].
     pub fn ask(&self) -> &Ask {
         &self.ask
     }
 
-    /// Before the first answer, takes an alert that has been [foreseen](Machine::foresee) and told.
-    /// Its slice raises it even if its row is gone by now, as by an erasure.
-    pub fn uphold(&mut self, told: &Assessment, counted: &Counted) {
-        self.state.uphold_alarm(&mut self.round, told, counted);
+    /// Before the first answer, takes the slice's entries in the ledger of alarms.
+    pub fn hear(&mut self, alarms: Vec<AlarmEntry>) {
+        self.round.alarms = alarms;
     }
 
     /// Whether the slice's alerts had better go without the answer than wait long for it.
     pub fn is_dispensable(&self) -> bool {
-        matches!(self.stage, Stage::Inquiry(Inquiry::Places(_) | Inquiry::Sleepers))
+        matches!(self.stage, Stage::Inquiry(Inquiry::Sleepers))
     }
 
     /// Whether a later slice asks again if this question is given up.

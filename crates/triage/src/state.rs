@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::case::Alert;
 use crate::guard::Guard;
-use crate::guard::alarms::AlarmLog;
 use crate::guard::calls::{Calls, Standing};
 use crate::guard::stored::FirstGuard;
 use crate::guard::tenures::Tenure;
 use crate::guard::watch_spans::WatchSpan;
+use crate::ledger::legacy::AlarmLog;
 use crate::places::{Square, Usage};
 use crate::silence::Watch;
 use crate::standing::Stand;
@@ -127,6 +127,7 @@ pub struct State {
     pub calls: Table<Square, Calls>,
     /// Those that may be calling, by the slice in which they are looked up again.
     pub standing: Table<Slice, Standing>,
+    /// Release 0.6.1's, until the ledger of alarms has adopted them.
     pub alarm_logs: Table<Vehicle, AlarmLog>,
     /// The tenants that have left each open group, and have not come back.
     pub former_tenants: Table<GroupId, BTreeSet<String>>,

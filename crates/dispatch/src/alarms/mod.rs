@@ -1,39 +1,69 @@
 //! The ledger of trackers' alarms, and how boards, webhooks and triage read it.
 #![allow(dead_code, reason = "its readers land next")]
 
+mod book;
+mod keeper;
+mod places;
+#[cfg(test)]
+pub mod simulated;
+pub mod verify;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use convoy_api::Lane;
 use convoy_core::Slice;
 use convoy_service::{Hour, Ledger, LedgerEntry, LedgerQuery, Result, Service};
 use convoy_triage::ledger::{AlarmEntry, AlarmNews};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+pub use self::keeper::run;
 use crate::ledger::{self, Found, hour_of};
 use crate::{Dispatch, store};
 
-const PAGE_ENTRIES: usize = 1_000;
+pub const PAGE_ENTRIES: usize = 1_000;
 /// How often a node that is not the coordinator looks for new entries, while somebody waits for them.
 const POLL_GAP: Duration = Duration::from_millis(250);
 
 /// An entry with its number, which is the cursor after it.
 pub type Numbered = (u64, AlarmEntry);
 
-#[derive(Default)]
 pub struct Shared {
-    /// On the coordinator, it changes after each commit that has entries.
+    /// On the coordinator, it changes after each commit.
     pub grown: watch::Sender<()>,
+    /// The ledger has all the entries of the slices up to this one.
+    finished: watch::Sender<Slice>,
+    lane: Lane,
+}
+
+impl Default for Shared {
+    fn default() -> Self {
+        let (grown, finished) = (watch::Sender::default(), watch::Sender::new(Slice::MIN));
+        Self { grown, finished, lane: Lane::new(1) }
+    }
+}
+
+impl Shared {
+    /// On the coordinator, waits until the ledger has all of a slice's entries. Returns the last such slice.
+    pub async fn reach(&self, slice: Slice) -> Slice {
+        *self.finished.subscribe().wait_for(|it| *it >= slice).await.expect("the sender is here")
+    }
 }
 
 fn numbered(number: u64, entry: &LedgerEntry) -> Option<Numbered> {
     Some((number, store::from_bytes(&entry.value)?))
 }
 
+/// Those that a query of this ledger asks for, but for any in a lost file.
+pub async fn find(service: &dyn Service, query: LedgerQuery) -> Result<Found<Numbered>> {
+    ledger::scan_past_losses(service, query, numbered).await
+}
+
 /// A page of the entries after a cursor, which is 0 at first. Read on from its `through`.
 pub async fn read(service: &dyn Service, after: u64) -> Result<Found<Numbered>> {
     let query = LedgerQuery { limit: PAGE_ENTRIES, ..LedgerQuery::after(Ledger::Alarms, after) };
-    ledger::scan_past_losses(service, query, numbered).await
+    find(service, query).await
 }
 
 /// The same, once the ledger has grown past the cursor. It may be dropped at any time.
@@ -69,7 +99,7 @@ pub async fn open(service: &dyn Service) -> Result<Found<Numbered>> {
     let (settings, published) = (service.charter()?.settings, service.published().await?);
     let hours = hour_of(&settings, published) - 1..=Hour::MAX;
     let query = LedgerQuery { hours, ..LedgerQuery::after(Ledger::Alarms, 0) };
-    let mut found = ledger::scan_past_losses(service, query, numbered).await?;
+    let mut found = find(service, query).await?;
     let of_alerts = found.entries.into_iter().filter(|it| it.1.alert().is_some());
     let latest = BTreeMap::from_iter(of_alerts.map(|it| (it.1.vehicle.clone(), it)));
     found.entries =

@@ -1,7 +1,7 @@
 //! Builds the board when somebody looks, keeps it current, and drops it when they have gone.
 //!
 //! All work on the board takes turns on one thread, so consoles can never use more than one core.
-//! The feed, the records and the positions are followed apart: a slow one delays no alert.
+//! The feed, the alarms, the records and the positions are followed apart: a slow one delays no alert.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,8 +17,8 @@ use super::query::Waiting;
 use super::{Board, RECENT_MS, backlog, last_places};
 use crate::actions::{Action, pins};
 use crate::ledger::{self, Found};
-use crate::triage::{entries, urgent};
-use crate::{Dispatch, locate, losses};
+use crate::triage::entries;
+use crate::{Dispatch, alarms, locate, losses};
 
 /// How long the board is kept after the last request.
 const LINGER: Duration = Duration::from_secs(300);
@@ -238,6 +238,13 @@ async fn keep_up(dispatch: &Arc<Dispatch>, era: u64) -> Result<()> {
         }
         Ok(())
     };
+    let alarms = async {
+        loop {
+            if read_alarms(dispatch, true).await.is_err() {
+                sleep(RETRY_GAP).await;
+            }
+        }
+    };
     let places = async {
         let mut beats = dispatch.board.beat.subscribe();
         loop {
@@ -260,6 +267,7 @@ async fn keep_up(dispatch: &Arc<Dispatch>, era: u64) -> Result<()> {
     tokio::select! {
         result = of_the_silent => result,
         result = feed => result,
+        result = alarms => result,
         result = records => result,
         result = places => result,
     }
@@ -279,14 +287,16 @@ async fn first_state(dispatch: &Dispatch, age_ms_max: Option<Millis>) -> Result<
     let start = start.max(filed_from.min(status.published));
     let hours = ledger::hour_of(&settings, start)..=Hour::MAX;
     let query = |of| LedgerQuery { hours: hours.clone(), filed_from, ..LedgerQuery::after(of, 0) };
-    let (roster, rules, assessments, (actions, pins)) = tokio::try_join!(
+    let (roster, rules, alarms, assessments, (actions, pins)) = tokio::try_join!(
         losses::groups(dispatch, start),
         dispatch.rules.current(service),
+        alarms::find(service, query(Ledger::Alarms)),
         ledger::read(service, query(Ledger::Assessments)),
         actions_in(service, query(Ledger::Actions)),
     )?;
     Ok(Box::new(move || {
         let mut board = Board::new(settings, start, &roster, rules.clone());
+        board.learn_alarms(alarms);
         board.learn_assessments(assessments);
         board.learn(rules, actions, settings.close_of(start));
         for pin in pins {
@@ -375,12 +385,25 @@ async fn learn_records(dispatch: &Dispatch) -> Result<()> {
 pub(super) async fn read_assessments(dispatch: &Dispatch) -> Result<()> {
     let last = dispatch.board.work(|board| board.last_assessment).await?;
     let service = &*dispatch.service;
-    let found = entries::read(service, last, Hour::MIN..=Hour::MAX, Vec::new());
-    let (found, urgent) = tokio::try_join!(found, urgent::read(service))?;
+    let found = entries::read(service, last, Hour::MIN..=Hour::MAX, Vec::new()).await?;
     let learn = move |board: &mut Board, _: &mut Beat| {
-        (board.last_assessment >= last && board.learn_assessments(found)) | board.foresee(urgent)
+        board.last_assessment >= last && board.learn_assessments(found)
     };
     dispatch.board.change(learn).await
+}
+
+/// Takes a page of the ledger of alarms, at once or when there is one. Returns whether more may follow.
+async fn read_alarms(dispatch: &Dispatch, waits: bool) -> Result<bool> {
+    let last = dispatch.board.work(|board| board.last_alarm).await?;
+    let found = match waits {
+        true => alarms::wait(dispatch, last).await?,
+        false => alarms::read(&*dispatch.service, last).await?,
+    };
+    let is_full = found.entries.len() == alarms::PAGE_ENTRIES;
+    let learn = move |board: &mut Board, _: &mut Beat| {
+        board.last_alarm >= last && board.learn_alarms(found)
+    };
+    dispatch.board.change(learn).await.map(|()| is_full)
 }
 
 /// Returns the slice after which they were looked up.
@@ -398,11 +421,15 @@ async fn read_places(dispatch: &Dispatch) -> Result<Slice> {
     dispatch.board.change(relocate).await.map(|()| slice)
 }
 
-/// Puts on the board all that any node had shown before the call: slices, assessments, rules and
+/// Puts on the board all that any node had shown before the call: slices, alarms, assessments, rules and
 /// actions. Returns the number of the last entry in the ledger of actions.
 pub async fn catch_up(dispatch: &Dispatch) -> Result<u64> {
     let feed = async { dispatch.board.reach(dispatch.service.published().await?).await };
-    tokio::try_join!(feed, read_assessments(dispatch), read_records(dispatch))?;
+    let alarms = async {
+        while read_alarms(dispatch, false).await? {}
+        Ok(())
+    };
+    tokio::try_join!(feed, alarms, read_assessments(dispatch), read_records(dispatch))?;
     dispatch.board.work(|board| board.last_action).await
 }
 

@@ -248,8 +248,18 @@ impl Incident {
     }
 
     pub fn is_muted_by(&self, rules: &Rules, time_ms: Millis) -> bool {
+        if let Some(alert) = &self.assessment
+            && let Some(presses) = alert.presses()
+        {
+            return presses.is_muted(rules, &alert.incident.vehicle, time_ms);
+        }
         (!self.owed && self.is_in_muted_zone(rules, time_ms))
             || self.has_muted_members(rules, time_ms)
+    }
+
+    /// Whether it is an SOS that nobody has acknowledged. That comes before all else, however old it is.
+    pub fn is_waiting_sos(&self) -> bool {
+        self.state == State::New && self.assessment.as_ref().is_some_and(|it| it.has_sos())
     }
 
     /// Takes what a board has seen of it that the stored past lacks: its place, and its latest assessment.
@@ -277,7 +287,7 @@ impl Incident {
         self.assessment.as_ref().map_or(0, |it| it.alarms())
     }
 
-    /// Takes the latest alarms. What was foreseen of their slice gives way.
+    /// Takes the latest alarms. The timeline has one entry for each slice.
     fn hear_alarms(&mut self, assessment: &Assessment) {
         let Assessment { slice, raised, raised_at, place, .. } = *assessment;
         self.raised.1 = raised_at.unwrap_or(place);

@@ -1,6 +1,6 @@
 //! The open and recent incidents: one node's index of the feed, which all its consoles share.
 //!
-//! The board is derived from the feed, the rules, the actions and triage's assessments, so it is
+//! The board is derived from the feed, the rules, the actions, the alarms and triage's assessments, so it is
 //! never stored, and every node arrives at the same one. It does no I/O; [`mod@follow`] feeds it.
 //!
 //! A new board starts with the last hour. Its [`backlog`] finds the older incidents that belong on it,
@@ -11,6 +11,7 @@ mod follow;
 mod forming;
 pub mod incident;
 mod last_places;
+mod presses;
 pub mod query;
 pub mod raising;
 mod tenants;
@@ -33,6 +34,7 @@ use self::incident::{Happening, Incident};
 use self::query::{Listing, Page};
 use self::verdict::Judge;
 use crate::actions::Action;
+use crate::alarms::Numbered;
 use crate::incidents::trace::Wanted;
 use crate::ledger::{Found, hour_of};
 use crate::locate::Witnesses;
@@ -80,6 +82,7 @@ pub struct Board {
     /// The number up to which it has expired.
     expired_action: u64,
     pub last_assessment: u64,
+    pub last_alarm: u64,
     /// Whether it has had the assessments that were there when it was built.
     follows_triage: bool,
     /// Those of slices that the board has yet to read.
@@ -114,6 +117,7 @@ impl Board {
             last_action: 0,
             expired_action: 0,
             last_assessment: 0,
+            last_alarm: 0,
             follows_triage: false,
             warnings: Default::default(),
             whole_after: published,
@@ -177,12 +181,21 @@ impl Board {
         due.into_values().flatten().for_each(|it| self.assess(it));
     }
 
-    /// Takes alerts that a later slice will raise. Returns whether any was new.
-    pub fn foresee(&mut self, mut urgent: Vec<Assessment>) -> bool {
-        let known = |it: &Assessment| self.incidents.get(&it.incident).map(Incident::alarms);
-        urgent.retain(|it| it.slice >= self.published && known(it) < Some(it.alarms()));
-        let is_news = !urgent.is_empty();
-        urgent.into_iter().for_each(|it| self.assess(it));
+    /// Takes newer entries of the ledger of alarms, whatever their slices. Returns whether there were any.
+    pub fn learn_alarms(&mut self, found: Found<Numbered>) -> bool {
+        let after = self.last_alarm;
+        self.last_alarm = after.max(found.through);
+        let alerts = found.entries.iter().filter(|it| it.0 > after).filter_map(|it| it.1.alert());
+        alerts.cloned().fold(false, |is_news, alert| self.hear(alert) | is_news)
+    }
+
+    /// Takes an alert of alarms, unless triage's copy of a later entry has come first.
+    fn hear(&mut self, alert: Assessment) -> bool {
+        let known = self.incidents.get(&alert.incident).map(Incident::alarms);
+        let is_news = known <= Some(alert.alarms());
+        if is_news {
+            self.assess(alert);
+        }
         is_news
     }
 
@@ -305,7 +318,8 @@ impl Board {
         let mut ended = Vec::from_iter(self.ended_alerts());
         let Some(excess) = ended.len().checked_sub(ENDED_MAX) else { return };
         ended.select_nth_unstable_by_key(excess, |&(id, it)| {
-            (it.ended > Some(recent), it.is_unhandled(), it.priority(), it.ended, id)
+            let is_kept = it.is_waiting_sos() && it.is_unhandled();
+            (is_kept, it.ended > Some(recent), it.is_unhandled(), it.priority(), it.ended, id)
         });
         let leaving = Vec::from_iter(ended[..excess].iter().map(|(id, _)| (*id).clone()));
         for incident in leaving.iter().filter_map(|id| self.incidents.remove(id)) {

@@ -15,7 +15,7 @@ use super::forming::Forming;
 use super::incident::{Happening, Incident};
 use super::raising::Raising;
 use super::verdict::decision;
-use super::{ACTIONS_MAX, Board};
+use super::{ACTIONS_MAX, Board, presses};
 use crate::actions::{Action, State, pins};
 use crate::input::stamp;
 use crate::rules::{Rules, zones};
@@ -27,7 +27,6 @@ use convoy_triage::{IncidentId, IncidentKind};
 const SUMMARY_VEHICLES: usize = 8;
 const MEMBERS_MAX: usize = 1_000;
 const PAGES_KEPT: usize = 32;
-/// More than triage foresees in a slice.
 const SURFACED_MAX: usize = 256;
 
 /// Every incident is in one section.
@@ -140,10 +139,10 @@ pub struct Summary {
     pub lat: f64,
     pub lon: f64,
     pub zones: Vec<String>,
-    /// The end of the slice that started it.
+    /// The end of the slice that started it, or the time of a tracker's first alarm.
     #[schema(value_type = String)]
     pub started: Timestamp,
-    /// The same, or when a standing group became a convoy.
+    /// The same, or when a standing group became a convoy, or the time of a tracker's latest alarm.
     #[schema(value_type = String)]
     pub raised: Timestamp,
     /// Changes whenever it is raised again, as by another alarm. It is for an action's `if_raising`.
@@ -190,7 +189,7 @@ pub struct Page {
     pub complete: bool,
     /// Vehicles that are likely to be a convoy within a minute.
     pub forming: Forming,
-    /// The highest priority first. Among equals, open ones first, and then the newest.
+    /// Each SOS that nobody has acknowledged, and then the highest priority first. Among equals, open ones first, and then the newest.
     pub incidents: Vec<Summary>,
 }
 
@@ -372,8 +371,8 @@ impl Board {
             lat: incident.place.lat(),
             lon: incident.place.lon(),
             zones: self.rules.zones_at(incident.place),
-            started: end_of(id.born),
-            raised: end_of(incident.raised.0),
+            started: presses::first_ms(incident).map_or(end_of(id.born), stamp),
+            raised: presses::latest_ms(incident).map_or(end_of(incident.raised.0), stamp),
             raising: incident.raising(),
             ended: incident.ended.map(end_of),
             reason: incident
@@ -407,8 +406,8 @@ impl Board {
         Detail {
             summary: self.summary(id, incident, actions),
             members: incident.vehicles.iter().take(MEMBERS_MAX).cloned().collect(),
-            timeline: incident.timeline.iter().map(entry).collect(),
-            abridged: incident.abridged,
+            timeline: presses::timeline(incident, entry),
+            abridged: presses::is_abridged(incident),
             settings: self.settings,
             actions: actions[actions.len().saturating_sub(ACTIONS_MAX)..].to_vec(),
             published,
@@ -424,7 +423,7 @@ impl Board {
 /// The first `count` in the list's order, without sorting the rest.
 fn first<'a>(mut entries: Vec<Entry<'a>>, count: usize) -> Vec<Entry<'a>> {
     let order = |&(id, it): &Entry<'a>| {
-        (Reverse(it.priority()), it.ended.is_some(), Reverse(it.surfaced), id)
+        (!it.is_waiting_sos(), Reverse(it.priority()), it.ended.is_some(), Reverse(it.surfaced), id)
     };
     if count < entries.len() {
         entries.select_nth_unstable_by_key(count, order);

@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use convoy_api::{Change, Lane};
-use convoy_core::{Millis, Point, Vehicle};
+use convoy_core::{Alarms, Millis, Point, Vehicle};
 use convoy_service::{Phrase, RecordChange, Result, Service, ServiceError};
 use rstar::RTree;
 use rstar::primitives::{GeomWithData, Rectangle};
@@ -79,6 +79,8 @@ pub struct Rules {
     deleted_zones: HashMap<String, Vec<usize>>,
     muted_vehicles: HashMap<Vehicle, Spans>,
     muted_tags: Vec<(Tag, Range<Millis>)>,
+    /// The places in `mutes` of those that name alarms, with the alarms.
+    muted_alarms: Vec<(usize, Alarms)>,
     /// What all but the tags were read from.
     records: Arc<Records>,
 }
@@ -92,6 +94,17 @@ fn bounds_of<'a>(shapes: impl Iterator<Item = &'a Shape>) -> Bounds {
         GeomWithData::new(Rectangle::from_corners(low, high), index)
     });
     RTree::bulk_load(boxes.collect())
+}
+
+/// Reads the names of alarms in a plan or a mute.
+fn alarms_named(names: &[String]) -> std::result::Result<Alarms, String> {
+    names.iter().try_fold(Alarms::NONE, |all, name| {
+        let alarm = Alarms::parse(name.as_bytes());
+        if alarm.is_empty() || (alarm.contains(Alarms::OTHER) && name != "other") {
+            return Err(format!("there is no alarm named {name:?}"));
+        }
+        Ok(all.union(alarm))
+    })
 }
 
 fn planar(point: Point) -> [f64; 2] {
@@ -119,7 +132,19 @@ impl Rules {
         };
         let zones: Vec<Zone> = shapes.into_iter().map(zone).collect();
         let bounds = bounds_of(zones.iter().map(|zone| &zone.shape));
-        Self { version, zones, mutes, bounds, muted_vehicles, muted_tags, ..Self::default() }
+        let named =
+            mutes.iter().map(|it| Alarms::parse(it.alarms.join(",").as_bytes())).enumerate();
+        let muted_alarms = named.filter(|it| !it.1.is_empty()).collect();
+        Self {
+            version,
+            zones,
+            mutes,
+            bounds,
+            muted_vehicles,
+            muted_tags,
+            muted_alarms,
+            ..Self::default()
+        }
     }
 
     fn with_former(mut self, mut former: Vec<Former>) -> Self {
@@ -288,6 +313,16 @@ impl convoy_triage::Rules for Rules {
 
     fn mutes_vehicle(&self, vehicle: &Vehicle, time_ms: Millis) -> bool {
         self.muted_vehicles([vehicle], time_ms, &Past::default())
+    }
+
+    fn muted_alarms(&self, vehicle: &Vehicle, time_ms: Millis) -> Alarms {
+        let holds = |mute: &Mute| {
+            (mute.from.as_millisecond()..mute.until.as_millisecond()).contains(&time_ms)
+                && (mute.vehicles.contains(vehicle)
+                    || mute.tag.as_ref().is_some_and(|it| it.picks(self.at(time_ms).tags(vehicle))))
+        };
+        let holding = self.muted_alarms.iter().filter(|it| holds(&self.mutes[it.0]));
+        holding.fold(Alarms::NONE, |all, it| all.union(it.1))
     }
 }
 

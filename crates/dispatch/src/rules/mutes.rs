@@ -40,6 +40,8 @@ pub struct Mute {
     pub tag: Option<Tag>,
     /// Somebody has ended it, so it is over even where the time trails `until`.
     pub ended: bool,
+    /// The trackers' alarms that it hides too. Those of releases up to 0.6.1 name none.
+    pub alarms: Vec<String>,
 }
 
 impl Mute {
@@ -56,7 +58,11 @@ impl Mute {
         let tag = self.tag.as_ref().map(|tag| format!("the tag {tag}"));
         let what = zone.or(tag).unwrap_or_else(|| self.vehicles.join(", "));
         let note = if self.note.is_empty() { String::new() } else { format!(": {}", self.note) };
-        format!("{what}, until {}{note}", self.until)
+        let alarms = match self.alarms.is_empty() {
+            true => String::new(),
+            false => format!(", with the alarms {}", self.alarms.join(", ")),
+        };
+        format!("{what}{alarms}, until {}{note}", self.until)
     }
 
     fn logged(&self) -> Change {
@@ -76,6 +82,9 @@ pub struct NewMute {
     vehicles: Vec<Vehicle>,
     /// Mutes every vehicle that has this tag.
     tag: Option<Tag>,
+    /// The trackers' alarms to hide too, such as `jamming`. By default it hides none, and a zone's never does.
+    #[serde(default)]
+    alarms: Vec<String>,
     /// Up to a year.
     #[schema(minimum = 1, maximum = 31_622_400)]
     duration_s: u32,
@@ -94,6 +103,8 @@ impl NewMute {
         let given = [self.zone.is_some(), !self.vehicles.is_empty(), self.tag.is_some()];
         let problem = if given.into_iter().filter(|it| *it).count() != 1 {
             "give one of zone, vehicles and tag".into()
+        } else if self.zone.is_some() && !self.alarms.is_empty() {
+            "a zone's mute hides no alarms; give vehicles or a tag".into()
         } else if self.vehicles.len() > VEHICLES_MAX {
             format!("a mute lists up to {VEHICLES_MAX} vehicles")
         } else if !(1..=DURATION_S_MAX).contains(&self.duration_s) {
@@ -162,6 +173,7 @@ pub async fn post(
     JsonBody(new): JsonBody<NewMute>,
 ) -> Result<Json<Mute>, ApiError> {
     new.check()?;
+    let alarms = super::alarms_named(&new.alarms).map_err(ApiError::bad_request)?;
     let now_ms = dispatch.service.stamp_ms().await?;
     let mute = Mute {
         id: format!("{:016x}", rand::random::<u64>()),
@@ -173,6 +185,7 @@ pub async fn post(
         note: new.note,
         tag: new.tag,
         ended: false,
+        alarms: alarms.names().map(String::from).collect(),
     };
     let plan = |rules: &Rules| {
         if let Some(zone) = &mute.zone {

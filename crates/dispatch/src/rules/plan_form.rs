@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use convoy_core::{Alarms, Millis, Point, Vehicle, check_vehicle};
+use convoy_core::{Millis, Point, Vehicle, check_vehicle};
 use convoy_triage::{Corridor, Plan};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -112,14 +112,7 @@ impl TryFrom<PlanForm> for Assignment {
             .iter()
             .try_for_each(|it| check_vehicle(it.as_bytes()))
             .map_err(|it| it.to_string())?;
-        let mut alarms = Alarms::NONE;
-        for name in &form.alarms {
-            let alarm = Alarms::parse(name.as_bytes());
-            if alarm.is_empty() || (alarm.contains(Alarms::OTHER) && name != "other") {
-                return Err(format!("there is no alarm named {name:?}"));
-            }
-            alarms = alarms.union(alarm);
-        }
+        let alarms = super::alarms_named(&form.alarms)?;
         let width_m = within("width_m", form.width_m, 50..=100_000)?.unwrap_or(WIDTH_M_DEFAULT);
         let line = form.route.as_ref().map(read_line).transpose()?;
         let to_ms = |s: u32| Millis::from(s) * 1_000;

@@ -82,16 +82,34 @@ pub async fn span(service: &dyn Service) -> Result<Option<RangeInclusive<Slice>>
     Ok(head.filter(|it| !it.saves.is_empty()).map(span))
 }
 
+/// The machine as it was last saved, without its groups. It shuts nobody out.
+pub async fn peek(service: &dyn Service) -> Result<Option<Machine>> {
+    let (_, head) = store::get_or_default::<Head>(service, HEAD_KEY).await?;
+    let saves = join_saves(&head, &mut parts(service).await?)?;
+    let saves = saves.iter().map(|it| unpack(it)).collect::<Result<Vec<_>>>()?;
+    Ok((!saves.is_empty()).then(|| Machine::load(saves, Default::default())))
+}
+
+async fn parts(service: &dyn Service) -> Result<BTreeMap<String, Bytes>> {
+    let parts = store::all::<Bytes>(service, PART_PREFIX).await?.into_iter();
+    Ok(parts.map(|it| (it.name, it.value)).collect())
+}
+
+/// Takes the parts of a head's saves.
+fn join_saves(head: &Head, parts: &mut BTreeMap<String, Bytes>) -> Result<Vec<Vec<u8>>> {
+    let mut read = |part: &Part| parts.remove(&name(*part)).ok_or_else(unreadable);
+    let join =
+        |save: &Vec<Part>| Ok(save.iter().map(&mut read).collect::<Result<Vec<_>>>()?.concat());
+    head.saves.iter().map(join).collect()
+}
+
 impl Checkpoint {
     /// Shuts out any earlier coordinator, finishes its last commit, and gives its saves.
     pub async fn take_over(service: &dyn Service) -> Result<(Self, Vec<Vec<u8>>)> {
         let (version, head) = store::get_or_default::<Head>(service, HEAD_KEY).await?;
-        let parts = store::all::<Bytes>(service, PART_PREFIX).await?.into_iter();
-        let mut parts = BTreeMap::from_iter(parts.map(|it| (it.name, it.value)));
+        let mut parts = parts(service).await?;
+        let saves = join_saves(&head, &mut parts)?;
         let mut read = |part: &Part| parts.remove(&name(*part)).ok_or_else(unreadable);
-        let join =
-            |save: &Vec<Part>| Ok(save.iter().map(&mut read).collect::<Result<Vec<_>>>()?.concat());
-        let saves = head.saves.iter().map(join).collect::<Result<_>>()?;
         let entries = |part| store::from_bytes(&read(part)?).ok_or_else(unreadable);
         let outbox = head.outbox.iter().map(entries).collect::<Result<_>>()?;
 

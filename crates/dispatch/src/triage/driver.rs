@@ -7,7 +7,8 @@ use std::time::Duration;
 use convoy_core::evidence::{Ask, Evidence};
 use convoy_core::{Millis, Roster, Settings, Slice, SliceEvents};
 use convoy_service::{
-    Append, Charter, FOURTH_VERSION, Ledger, LedgerEntry, RecordChange, Result, ServiceError,
+    Append, Charter, ClusterStatus, FOURTH_VERSION, Ledger, LedgerEntry, RecordChange, Result,
+    ServiceError,
 };
 use convoy_triage::{Entry, IncidentId, Input, Intake, Machine, Seed, Step, Turn};
 use parking_lot::Mutex;
@@ -20,11 +21,11 @@ use super::inputs::Recorder;
 use super::intake::Witness;
 use super::meetings::{Meeting, Meetings};
 use super::pins::Pins;
-use super::{RETRY_GAP, departures, legacy, lost_groups, urgent};
+use super::{RETRY_GAP, alarms, departures, legacy, lost_groups};
 use crate::board::{self, Board};
 use crate::ledger::{self, hour_of};
 use crate::rules::Rules;
-use crate::{Dispatch, losses, store, store_reads};
+use crate::{Dispatch, losses, store_reads};
 
 const FEED_WAIT: Duration = Duration::from_secs(10);
 /// How long a new coordinator waits for the earlier meetings, which may lie in an object store.
@@ -49,7 +50,7 @@ pub struct Driver {
     empty_through: Option<Slice>,
     /// For how long the latest slices have been empty, with nobody there to see them.
     stopped_ms: Millis,
-    teller: urgent::Teller,
+    alarms: alarms::Reader,
     lost: lost_groups::Keys,
 }
 
@@ -60,14 +61,20 @@ async fn roster(dispatch: &Dispatch, slice: Slice) -> Result<Roster> {
     Ok(Arc::unwrap_or_clone(losses::groups(dispatch, slice).await?))
 }
 
+/// The slice after which new triage begins. An earlier release may have `looked` at some.
+pub fn first_cursor(status: &ClusterStatus, looked: Option<Slice>) -> Slice {
+    let Charter { settings, first_slice, .. } = status.charter;
+    let slice = looked.unwrap_or(status.published - HEAD_START_MS / settings.slice_ms);
+    slice.max(status.retained_from.max(first_slice) - 1).min(status.published)
+}
+
 /// The first machine of a cluster, and the changes that go with its first commit.
 async fn begin(dispatch: &Dispatch) -> Result<(Machine, Vec<RecordChange>)> {
     let service = &*dispatch.service;
     let (status, (looked, seed, removals)) =
         tokio::try_join!(service.status(), legacy::read(service))?;
     let Charter { settings, first_slice, .. } = status.charter;
-    let slice = looked.unwrap_or(status.published - HEAD_START_MS / settings.slice_ms);
-    let slice = slice.max(status.retained_from.max(first_slice) - 1).min(status.published);
+    let slice = first_cursor(&status, looked);
     let open = move |board: &Board| {
         let open = board.iter().filter(|(id, it)| {
             let is_as_then =
@@ -104,7 +111,7 @@ impl Driver {
             met,
             empty_through,
             stopped_ms: 0,
-            teller: urgent::Teller::load(service).await?,
+            alarms: alarms::Reader::load(service, slice).await?,
             lost: lost_groups::Keys::load(service).await?,
         };
         if saves.is_empty() {
@@ -142,19 +149,17 @@ impl Driver {
     pub async fn advance(&mut self, mut machine: Machine) -> Result<Machine> {
         let dispatch = self.dispatch.clone();
         let (service, after) = (&*dispatch.service, machine.slice());
-        let page = tokio::select! {
-            biased;
-            page = patiently(|| losses::feed(&dispatch, after, FEED_WAIT)) => page?,
-            never = self.teller.run(&dispatch, &machine) => match never {},
-        };
+        let page = patiently(|| losses::feed(&dispatch, after, FEED_WAIT)).await?;
         if page.through <= after {
             return Ok(machine);
         }
+        let entered = dispatch.alarms.reach(after + 1).await;
+        self.alarms.catch_up(service).await?;
         let (began, charter) = (Instant::now(), service.charter()?);
         let (status, rules) = tokio::try_join!(service.status(), dispatch.rules.current(service))?;
         self.witness.see(&status);
         let pins = Arc::new(Pins::load(service).await?);
-        let through = page.through.min(pins.hold_through(after + 1));
+        let through = page.through.min(entered).min(pins.hold_through(after + 1));
         let rules = self.rules_from(charter.settings, after + 1, rules, pins.clone()).await;
 
         let (mut slices, mut found) = (page.slices.into_iter().peekable(), Vec::new());
@@ -162,6 +167,7 @@ impl Driver {
         while machine.slice() < through {
             // A cluster that has been stopped for months publishes millions of empty slices.
             let empty = slices.peek().map_or(through, |it| through.min(it.slice - 1));
+            let empty = self.alarms.next_slice().map_or(empty, |it| empty.min(it - 1));
             let needs_fixes = watches || machine.is_guarding();
             let empty = if needs_fixes { self.empty_through.min(Some(empty)) } else { Some(empty) };
             // New rules may begin the guard of a vehicle that is dark, so their first slice is taken.
@@ -201,7 +207,7 @@ impl Driver {
             }
         }
         let mut changes = Vec::from_iter(pins.release(machine.slice()));
-        changes.push(store::remove(urgent::KEY));
+        changes.extend(self.alarms.save());
         changes.extend(self.lost.expire(status.retained_from));
         // Boards may have taken an hour that is long past for one that has nothing more for them.
         let raised = found.iter().filter(|it| it.raises());
@@ -251,7 +257,7 @@ impl Driver {
         let (settings, intake) = (charter.at(slice).settings, self.witness.intake(slice));
         let begin = move || machine.take(Input { events: &events.events, settings, rules, intake });
         let mut turn = Box::new(self.dispatch.ranking.run(begin).await);
-        self.teller.uphold(&mut turn);
+        turn.hear(self.alarms.take(slice));
         let mut evidence = self.evidence(turn.ask()).await?;
         self.stopped_ms =
             if self.is_stopped(slice) { self.stopped_ms + settings.slice_ms } else { 0 };
@@ -322,7 +328,6 @@ impl Driver {
         }
         let evidence = patiently(|| self.dispatch.service.evidence(ask.clone())).await?;
         if is_present {
-            // Only an answer with the alarms has looked at the kept fixes too.
             self.empty_through = evidence.empty_through.filter(|_| ask.with_alarms);
         }
         Ok(evidence)

@@ -5,7 +5,8 @@
 //! decides an alert, and publishing never waits for it. It runs whether or not anybody looks,
 //! since what it finds cannot be made up for later.
 
-mod checkpoint;
+mod alarms;
+pub mod checkpoint;
 mod departures;
 mod driver;
 pub mod entries;
@@ -18,10 +19,9 @@ mod meetings;
 pub mod pins;
 pub mod ranking;
 #[cfg(test)]
-mod simulated;
+pub mod simulated;
 #[cfg(test)]
 mod tests;
-pub mod urgent;
 pub mod weights;
 
 use std::sync::Arc;
@@ -34,6 +34,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use self::driver::Driver;
+pub use self::driver::first_cursor;
 use crate::Dispatch;
 
 const IDLE_GAP: Duration = Duration::from_secs(1);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_api::{TriageFeed, Triaged};
-use convoy_core::{Alarms, Fix, FixBatch, Millis, Point, Slice, SliceEvents};
+use convoy_core::{Fix, FixBatch, Millis, Point, Slice, SliceEvents};
 use convoy_service::Service;
 use convoy_simulation::cluster::Cluster;
 use convoy_simulation::{runner, seconds, traffic};
@@ -16,7 +16,6 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::inputs;
-use crate::board::{self, Board};
 use crate::input::stamp;
 use crate::rules::mutes::Mute;
 use crate::tags::Tags;
@@ -58,7 +57,7 @@ async fn send(cluster: Arc<Cluster>, zero_ms: Millis) {
     requests.join_all().await;
 }
 
-fn start_dispatch(cluster: &Cluster, index: usize) -> JoinSet<()> {
+pub fn start_dispatch(cluster: &Cluster, index: usize) -> JoinSet<()> {
     let mut tasks = JoinSet::new();
     tasks.spawn(Dispatch::new(cluster.node(index).unwrap()).run());
     tasks
@@ -85,7 +84,7 @@ async fn inflict(cluster: &Cluster, duties: &mut [JoinSet<()>], seed: u64) {
 }
 
 /// What one process makes of a cluster's saved fixes and events.
-async fn replay(service: &dyn Service, last: Slice) -> Vec<Entry> {
+pub async fn replay(service: &dyn Service, last: Slice) -> Vec<Entry> {
     let (charter, mut told) = (service.charter().unwrap(), TriageInputs::default());
     while told.add(&inputs::page(service, told.after()).await.unwrap()).unwrap() {}
     let settings = charter.settings;
@@ -94,6 +93,11 @@ async fn replay(service: &dyn Service, last: Slice) -> Vec<Entry> {
     for batch in export.try_collect::<Vec<_>>().await.unwrap() {
         batch.iter().for_each(|(vehicle, fix, at_ms)| triage.fixes.add(vehicle, [(fix, at_ms)]));
     }
+    let kept = service.export_late_with_repeats(None, 0, settings.close_of(last)).await.unwrap();
+    for batch in kept.try_collect::<Vec<_>>().await.unwrap() {
+        batch.iter().for_each(|(vehicle, fix, at_ms)| triage.fixes.add_kept(vehicle, fix, at_ms));
+    }
+    triage.follow_alarms(&settings, crate::alarms::simulated::entries(service).await);
     let mut entries = Vec::new();
     for slice in charter.first_slice..=last {
         let page = service.feed(Some(slice - 1), Duration::ZERO).await.unwrap();
@@ -101,6 +105,7 @@ async fn replay(service: &dyn Service, last: Slice) -> Vec<Entry> {
             page.slices.into_iter().find(|it| it.slice == slice).unwrap_or_default();
         entries.extend(triage.take_under(settings, told.of(slice), &events.events));
     }
+    assert_eq!(triage.alarm_fault(), None);
     entries
 }
 
@@ -186,7 +191,7 @@ async fn stop_and_mute(seed: u64, stop_s: i64) {
     assert!(taken.count() < 200, "a long stop is taken slice by slice");
 }
 
-async fn pass(cluster: &Cluster, span_s: i64) {
+pub async fn pass(cluster: &Cluster, span_s: i64) {
     let until_ms = cluster.now_ms() + 1_000 * span_s;
     while cluster.now_ms() < until_ms {
         sleep(seconds(0.05)).await;
@@ -241,185 +246,5 @@ fn the_last_minute_of_the_last_watch_is_judged_by_triage_that_is_behind() {
         let rules = raised.map(|it| it.assessment.incident.subject.rule());
         assert_eq!(Vec::from_iter(rules), [Some(Rule::Entry)]);
         assert_eq!(found, replay(&*node, last).await);
-    });
-}
-
-#[test]
-fn an_alarm_is_on_the_board_before_the_close_and_in_the_feed_after_it_even_if_its_guard_ends() {
-    runner::run_all(0..2, async |seed| {
-        let cluster = Cluster::found(seed, 3).await;
-        let (node, settings) = (cluster.node(0).unwrap(), cluster.charter().settings);
-        node.change_records(Tags::from_csv(TAGS).records()).await.unwrap();
-        let mut duties = Vec::from_iter((1..3).map(|index| start_dispatch(&cluster, index)));
-        let desk = Dispatch::new(node.clone());
-        duties[0].spawn(desk.clone().run());
-        pass(&cluster, 90).await;
-        desk.board.read(|_| ()).await.unwrap();
-        let slice = settings.closed_at(cluster.now_ms()) + 2;
-        pass(&cluster, (settings.close_of(slice - 1) - cluster.now_ms()) / 1_000 + 3).await;
-
-        // With the second seed its position is late.
-        let fix = Fix::new(cluster.now_ms() - 600_000 * seed as i64, Point::from_degrees(1.0, 1.0));
-        let mut batch = FixBatch::default();
-        batch.push(b"lone", &Fix { alarms: Alarms::parse(b"sos"), ..fix }).unwrap();
-        node.ingest("", batch).await;
-        pass(&cluster, 2).await;
-        board::catch_up(&desk).await.unwrap();
-        let ids = |it: &Board| Vec::from_iter(it.iter().map(|it| it.0.clone()));
-        let shown = desk.board.read(ids).await.unwrap();
-        let opened = crate::incidents::find(&desk, &shown[0].to_string(), None).await;
-        assert!(opened.is_ok_and(|it| it.published == slice));
-        node.change_records(Tags::from_csv("vehicle,watched\nother,true\n").records())
-            .await
-            .unwrap();
-        assert!(shown.len() == 1 && cluster.now_ms() < settings.close_of(slice), "{shown:?}");
-
-        pass(&cluster, 30).await;
-        let Triaged { slices: found, .. } = desk.page(slice - 1, slice + 1).await.unwrap();
-        let found = found.into_values().flat_map(|it| it.entries).map(|it| it.assessment);
-        let found = Vec::from_iter(found.map(|it| (it.is_closed(), it.incident)));
-        assert_eq!(found, [false, true].map(|it| (it, shown[0].clone())));
-    });
-}
-
-#[test]
-fn an_alarm_is_told_at_once_if_its_watch_began_since_the_last_close() {
-    runner::run_all(0..2, async |seed| {
-        let cluster = Cluster::found(seed, 3).await;
-        let (node, settings) = (cluster.node(0).unwrap(), cluster.charter().settings);
-        let desk = Dispatch::new(node.clone());
-        let _duties = Vec::from_iter((0..3).map(|index| start_dispatch(&cluster, index)));
-        pass(&cluster, 90).await;
-        let slice = settings.closed_at(cluster.now_ms()) + 2;
-        pass(&cluster, (settings.close_of(slice - 1) - cluster.now_ms()) / 1_000 + 3).await;
-
-        node.change_records(Tags::from_csv(TAGS).records()).await.unwrap();
-        let mut batch = FixBatch::default();
-        batch.push_any(b"lone", &Fix::unplaced(Some(cluster.now_ms()), Alarms::SOS)).unwrap();
-        node.keep_alarms(batch).await;
-        pass(&cluster, 2).await;
-        let told = super::urgent::read(&*node).await.unwrap();
-        assert!(told.len() == 1 && cluster.now_ms() < settings.close_of(slice), "{told:?}");
-
-        pass(&cluster, 20).await;
-        let found = desk.page(slice - 1, slice).await.unwrap().slices;
-        let found = Vec::from_iter(found.into_values().flat_map(|it| it.entries));
-        assert_eq!(
-            Vec::from_iter(found.iter().map(|it| &it.assessment.incident)),
-            [&told[0].incident]
-        );
-    });
-}
-
-#[test]
-fn an_alarm_that_comes_before_the_last_slice_is_triaged_is_told_once_it_is() {
-    runner::run_all(0..1, async |seed| {
-        let cluster = Cluster::found(seed, 3).await;
-        pass(&cluster, 90).await;
-        let node = cluster.node(cluster.coordinator().unwrap()).unwrap();
-        node.change_records(Tags::from_csv(TAGS).records()).await.unwrap();
-        let (desk, settings) = (Dispatch::new(node.clone()), cluster.charter().settings);
-        let closed = settings.closed_at(cluster.now_ms()) + 1;
-        pass(&cluster, (settings.close_of(closed) - cluster.now_ms()) / 1_000 + 2).await;
-
-        let (fix, mut batches) = (
-            Fix::new(cluster.now_ms() - 5_000, Point::from_degrees(1.0, 1.0)),
-            <[FixBatch; 2]>::default(),
-        );
-        batches[0].push(b"lone", &fix).unwrap();
-        batches[1].push_any(b"lone", &Fix::unplaced(Some(cluster.now_ms()), Alarms::SOS)).unwrap();
-        node.ingest("", batches[0].clone()).await;
-        node.keep_alarms(batches[1].clone()).await;
-        let (mut triage, mut teller) =
-            (Local::new(&settings, closed - 2), super::urgent::Teller::default());
-        for places in [vec![], vec![fix.point]] {
-            triage.take(settings, desk.rules.current(&*node).await.unwrap(), &[]);
-            tokio::select! {
-                never = teller.run(&desk, triage.machine()) => match never {},
-                () = pass(&cluster, 2) => {}
-            }
-            assert_eq!(
-                Vec::from_iter(desk.triage.urgent.borrow().iter().map(|it| it.place)),
-                places
-            );
-        }
-
-        let (mut other, mut successor) = (FixBatch::default(), super::urgent::Teller::default());
-        other.push_any(b"road-0", &Fix::unplaced(Some(cluster.now_ms()), Alarms::SOS)).unwrap();
-        node.keep_alarms(other).await;
-        tokio::select! {
-            never = successor.run(&desk, triage.machine()) => match never {},
-            () = pass(&cluster, 2) => {}
-        }
-        assert_eq!(super::urgent::read(&*node).await.unwrap().len(), 2, "a successor keeps it");
-    });
-}
-
-#[test]
-fn a_late_alarm_without_a_position_is_told_and_published_where_it_was() {
-    runner::run_all(0..2, async |seed| {
-        let cluster = Cluster::found(seed, 3).await;
-        let (node, settings) = (cluster.node(0).unwrap(), cluster.charter().settings);
-        node.change_records(Tags::from_csv(TAGS).records()).await.unwrap();
-        let _duties = Vec::from_iter((0..3).map(|index| start_dispatch(&cluster, index)));
-        let mut track = Vec::new();
-        for step in 0..10 {
-            // With the second seed its positions are late.
-            let place = Point::from_degrees(1.0, 1.0 + 0.005 * f64::from(step));
-            let (fix, mut batch) =
-                (Fix::new(cluster.now_ms() - 70_000 * seed as i64, place), FixBatch::default());
-            batch.push(b"lone", &fix).unwrap();
-            node.ingest("", batch).await;
-            track.push(fix);
-            pass(&cluster, 30).await;
-        }
-        let slice = settings.closed_at(cluster.now_ms()) + 2;
-        pass(&cluster, (settings.close_of(slice - 1) - cluster.now_ms()) / 1_000 + 3).await;
-        let mut batch = FixBatch::default();
-        batch.push_any(b"lone", &Fix::unplaced(Some(track[3].time_ms + 9), Alarms::SOS)).unwrap();
-        node.keep_alarms(batch).await;
-        pass(&cluster, 2).await;
-        let told = super::urgent::read(&*node).await.unwrap().remove(0);
-
-        pass(&cluster, 20).await;
-        let found = Dispatch::new(node).page(slice - 1, slice).await.unwrap().slices;
-        let mut found = found.into_values().flat_map(|it| it.entries).map(|it| it.assessment);
-        let published = found.find(|it| it.incident == told.incident).unwrap();
-        assert_eq!([told.raised_at, published.raised_at], [Some(track[3].point); 2]);
-    });
-}
-
-/// N365. With the second seed, another driver of triage tells of the second press.
-#[test]
-fn a_press_is_told_and_published_though_the_one_before_it_has_been_erased() {
-    runner::run_all(0..2, async |seed| {
-        let cluster = Cluster::found(seed, 3).await;
-        let (node, settings) = (cluster.node(0).unwrap(), cluster.charter().settings);
-        node.change_records(Tags::from_csv(TAGS).records()).await.unwrap();
-        let start = || Vec::from_iter((0..3).map(|index| start_dispatch(&cluster, index)));
-        let mut duties = start();
-        pass(&cluster, 90).await;
-        let slice = settings.closed_at(cluster.now_ms()) + 2;
-        pass(&cluster, (settings.close_of(slice - 1) - cluster.now_ms()) / 1_000 + 2).await;
-        let press = async || {
-            let mut batch = FixBatch::default();
-            batch.push_any(b"lone", &Fix::unplaced(Some(cluster.now_ms()), Alarms::SOS)).unwrap();
-            node.keep_alarms(batch).await;
-            pass(&cluster, 2).await;
-            super::urgent::read(&*node).await.unwrap()[0].alarms()
-        };
-        assert_eq!(press().await, 1);
-        node.order(convoy_service::Order::Erase { vehicle: "lone".into() }).await.unwrap();
-        if seed == 1 {
-            duties.clear();
-            duties.extend(start());
-        }
-        pass(&cluster, 2).await;
-        assert_eq!(press().await, 2);
-
-        pass(&cluster, 20).await;
-        let found = Dispatch::new(node.clone()).page(slice - 1, slice).await.unwrap().slices;
-        let found = found.into_values().flat_map(|it| it.entries);
-        assert_eq!(Vec::from_iter(found.map(|it| it.assessment.alarms())), [2]);
     });
 }

@@ -152,8 +152,12 @@ impl Ledgers {
         append: Option<Append>,
     ) -> convoy_service::Result<()> {
         let Some(append) = append else { return records.change_within(changes, OWN_BYTES_MAX) };
-        let bytes_max =
-            if append.ledger == Ledger::Actions { STORE_BYTES_MAX } else { OWN_BYTES_MAX };
+        let bytes_max = match append.ledger {
+            Ledger::Actions => STORE_BYTES_MAX,
+            // No other record may keep an SOS out, and the ledger's keeper bounds its own.
+            Ledger::Alarms => 2 * OWN_BYTES_MAX,
+            _ => OWN_BYTES_MAX,
+        };
         self.append_within(records, AppendEntries(changes, append), [usize::MAX, bytes_max])
     }
 

@@ -11,14 +11,18 @@ use bytes::Bytes;
 use convoy_core::{Alarms, FixBatch, Vehicle};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use super::ReadNode;
 use crate::rpc::{Call, Result};
 use crate::topology::CONTROL;
 
-/// A gateway gathers vehicles for this long, which bounds its calls.
+/// A gateway gathers the other alarms' vehicles for this long, which bounds its calls.
 const GATHER: Duration = Duration::from_millis(50);
+/// An SOS is answered for only once the coordinator has heard of it, or after this long. So it is not
+/// left to the close if its gateway dies just after the answer.
+const SOS_WAIT: Duration = Duration::from_millis(250);
+/// Besides those with an SOS, whose rate is bounded.
 const VEHICLES_MAX: usize = 10_000;
 
 type Alarmed = Vec<(Vehicle, Alarms)>;
@@ -30,12 +34,14 @@ impl Pending {
     /// Returns whether it was empty.
     fn add(&self, alarmed: Alarmed) -> bool {
         let mut all = self.0.lock();
-        let room = VEHICLES_MAX - all.len();
-        for (vehicle, alarms) in alarmed.into_iter().take(room) {
-            let known = all.entry(vehicle).or_default();
-            *known = known.union(alarms);
+        let was_empty = all.is_empty();
+        for (vehicle, alarms) in alarmed {
+            if all.len() < VEHICLES_MAX || alarms.contains(Alarms::SOS) {
+                let known = all.entry(vehicle).or_default();
+                *known = known.union(alarms);
+            }
         }
-        room == VEHICLES_MAX
+        was_empty
     }
 
     fn take(&self) -> Alarmed {
@@ -56,13 +62,23 @@ pub fn alarmed(batch: &FixBatch) -> Alarmed {
 }
 
 /// On a gateway, once these rows have their verdicts.
-pub fn ring(node: &Arc<ReadNode>, alarmed: Alarmed) {
-    if !alarmed.is_empty() && node.bell.unsent.add(alarmed) {
+pub async fn ring(node: &Arc<ReadNode>, alarmed: Alarmed) {
+    let (sos, others): (Alarmed, _) =
+        alarmed.into_iter().partition(|it| it.1.contains(Alarms::SOS));
+    if !others.is_empty() && node.bell.unsent.add(others) {
         let gateway = node.clone();
         node.spawn(async move {
             tokio::time::sleep(GATHER).await;
             gateway.ask(CONTROL, &Ring(gateway.bell.unsent.take())).await.ok();
         });
+    }
+    if !sos.is_empty() {
+        let (gateway, (heard, has_been_heard)) = (node.clone(), oneshot::channel());
+        node.spawn(async move {
+            gateway.ask(CONTROL, &Ring(sos)).await.ok();
+            heard.send(()).ok();
+        });
+        tokio::time::timeout(SOS_WAIT, has_been_heard).await.ok();
     }
 }
 

@@ -2,9 +2,6 @@
 //!
 //! Both give the same answer, so triage may be any number of slices behind.
 
-pub mod alarms;
-mod kept;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,7 +34,7 @@ pub struct ReadEvidence {
     shard: usize,
     ask: Ask,
     premise: Premise,
-    /// The vehicles whose alarms or late fixes it may have received. It need not hold them now.
+    /// The vehicles whose erasures it may know of. It need not hold them now.
     heard: BTreeSet<Vehicle>,
 }
 
@@ -216,13 +213,9 @@ impl Call for ReadEvidence {
         };
         add_sleepers(node, &copy, &self.ask, &mut evidence).await;
         let ask = Ask { vehicles: self.heard.clone(), ..self.ask.clone() };
-        if ask.with_kept && !ask.vehicles.is_empty() {
-            evidence = kept::add(node, (self.shard, &copy), ask.clone(), evidence).await?;
-        }
         if ask.with_alarms && !ask.vehicles.is_empty() {
             let catalog = node.histories.of(node.log_of(self.shard)?)?.catalog();
             evidence.erased_ms = erased_ms(&catalog, &ask).await;
-            evidence = alarms::add(node, (self.shard, &copy), ask, evidence).await?;
         }
         Ok(holds().await.then_some(evidence))
     }
@@ -242,9 +235,6 @@ fn divide(settings: &Settings, guess: &Guess, ask: &Ask) -> Vec<ReadEvidence> {
     for vehicle in &ask.vehicles {
         let (id, holder) = (vehicle.as_bytes(), guess.map().shard_of(vehicle.as_bytes()));
         calls[holder].ask.vehicles.insert(vehicle.clone());
-        if ask.with_kept {
-            calls[guess.maps.founder_of(id)].heard.insert(vehicle.clone());
-        }
         if ask.with_alarms {
             let moves =
                 guess.moves_after(ask.slice - 1).filter(|it| it.range.has(vehicle_hash(id)));

@@ -1,6 +1,7 @@
 //! Answers for readers. Each file holds one question: the call that a copy serves, and the code
 //! that puts it from any node. Long work runs on the background threads, so it never delays a close.
 
+pub mod alarms;
 pub mod bell;
 pub mod erased;
 pub mod evidence;
@@ -50,7 +51,7 @@ crate::rpc::calls! {
     150 => evidence::ReadEvidence,
     160 => nearby::SearchNearby,
     161 => bell::Ring,
-    162 => evidence::alarms::ReadAlarms,
+    162 => alarms::ReadAlarms,
 }
 
 /// A node's part in serving readers.

@@ -21,10 +21,6 @@ impl State {
             // An erasure goes by when a fix was received, which may be before its time.
             let is_erased = |it: &Fix| it.time_ms < erased_ms + round.settings.ahead_ms_max;
             let is_silent = !evidence.tracks.contains_key(vehicle);
-            if let Some(mut log) = self.alarm_logs.get(vehicle).cloned() {
-                log.last_kept.take_if(|it| is_erased(it));
-                self.alarm_logs.put(vehicle.clone(), log);
-            }
             let watched = self.watches.get(vehicle).and_then(|it| it.last());
             if is_silent && watched.as_ref().is_some_and(is_erased) {
                 self.watches.remove(vehicle);
@@ -32,7 +28,7 @@ impl State {
             let Some(mut guard) = self.guards.get(vehicle).cloned() else { continue };
             guard.trace.departure.take_if(|it| is_erased(it));
             if is_silent && guard.contact.last.last().is_some_and(is_erased) {
-                guard = Guard { alarms: guard.alarms, limited: guard.limited, ..Guard::default() };
+                guard = Guard { limited: guard.limited, ..Guard::default() };
                 renewed.insert(vehicle);
             }
             guard.rest.retain(|it| !is_erased(it));

@@ -6,7 +6,6 @@ use convoy_core::evidence::{Ask, Evidence};
 use convoy_core::{Fix, Millis, Point, Vehicle};
 
 use super::LOOK_BACK_MS;
-use super::alarm_place::Telling;
 use super::lonely::Doubt;
 use super::rule::Finding::Broken;
 use super::rule::Rule;
@@ -34,8 +33,6 @@ pub enum Inquiry {
     Repeats,
     /// Where some vehicles were last, hours ago.
     Sleepers,
-    /// Where some alarms were.
-    Places(Vec<Telling>),
 }
 
 impl Round {
@@ -79,7 +76,6 @@ impl State {
             Inquiry::Company(doubts) => {
                 doubts.into_iter().for_each(|it| self.take_company(round, it, tracks))
             }
-            Inquiry::Places(all) => round.take_places(all, evidence),
             Inquiry::Sleepers => self.take_sleepers(round, ask, evidence),
             Inquiry::Repeats => {
                 ask.vehicles.iter().for_each(|it| self.take_repeats(round, it, track_of(it)))
@@ -103,16 +99,13 @@ impl State {
         unheard.sort();
         let vehicles = unheard.iter().take(LOOK_BACKS_MAX).map(|it| it.1.clone()).collect();
         let times_ms = round.end_ms() - LOOK_BACK_MS..round.end_ms();
-        Ask { slice: round.slice, times_ms, vehicles, with_kept: true, ..Ask::default() }
+        Ask { slice: round.slice, times_ms, vehicles, ..Ask::default() }
     }
 
     /// If the hour's read was given up, those with too few fixes in its later part stay due.
     pub fn take_last_fixes(&mut self, ask: &Ask, evidence: &Evidence) {
         let is_known = |it: &&Vehicle| evidence.tracks.get(*it).is_some_and(|it| it.len() > 1);
         for vehicle in ask.vehicles.iter().filter(|it| !evidence.is_given_up || is_known(it)) {
-            if let Some(fix) = evidence.kept.get(vehicle).and_then(|it| it.last()) {
-                self.note_kept(vehicle, *fix);
-            }
             let Some(guard) = self.guards.edit(vehicle) else { continue };
             guard.unheard_since = None;
             guard.contact.lost_ms = evidence.lost_ms.get(vehicle).copied();

@@ -4,8 +4,6 @@
 //! saved only when it changes, and it does not while the vehicle drives and reports as it should.
 //! Without a limit from a plan, a stop or a dark tracker is raised only in a lonely place.
 
-mod alarm_place;
-pub mod alarms;
 pub mod asleep;
 mod behind;
 pub mod calls;
@@ -40,7 +38,7 @@ use self::rule::Rule;
 use crate::case::Case;
 use crate::machine::Round;
 use crate::state::{State, walk};
-use crate::{IncidentId, Rules, SilenceEnd, Subject};
+use crate::{IncidentId, SilenceEnd, Subject};
 
 /// How far back the guard asks for fixes, such as the last of a vehicle that is dark when its guard begins.
 pub const LOOK_BACK_MS: Millis = 3_600_000;
@@ -56,7 +54,7 @@ pub struct Guard {
     rest: Vec<Fix>,
     /// Whether two of its fixes have been seen.
     has_past: bool,
-    contact: dark::Contact,
+    pub(crate) contact: dark::Contact,
     /// Fixes that the next slice's evidence lacks, and that may decide a crossing or a leap.
     clues: Vec<Fix>,
     detours: corridor::Detours,
@@ -66,7 +64,8 @@ pub struct Guard {
     site: Option<lonely::Site>,
     /// The rules whose open alerts rest on a plan's limit.
     limited: BTreeSet<Rule>,
-    alarms: alarms::Heard,
+    /// Only earlier releases put anything in it.
+    pub(crate) alarms: crate::ledger::legacy::Heard,
     tail: tail::Tail,
     /// The fix of a late tracker that its next turn needs, if the evidence will lack it.
     before_turn: Option<Fix>,
@@ -79,7 +78,7 @@ pub struct Patrol {
     pub vehicles: Plans,
     /// All their plans.
     plans: Arc<Plans>,
-    /// Those that are guarded besides, for the last fixes of a watch that has ended. Their alarms do not count.
+    /// Those that are guarded besides, for the last fixes of a watch that has ended.
     pub leaving: BTreeSet<Vehicle>,
     /// Those whose guard ends with this slice.
     pub released: Vec<Vehicle>,
@@ -90,8 +89,6 @@ pub struct Patrol {
     pub glances: Vec<(Vehicle, tail::Glance)>,
     /// Those whose ways are to be compared with their suspects', each with the turns at stake.
     suspicious: Vec<(usize, Vehicle)>,
-    /// The alarms whose places are to be looked up.
-    unplaced: Vec<alarm_place::Telling>,
     pub inquiries: Vec<(Inquiry, Ask)>,
     /// Those that have been dark since their guard began, each with that slice.
     unheard: Vec<(Slice, Vehicle)>,
@@ -114,19 +111,6 @@ impl Patrol {
         let planned = plans.iter().map(|(id, all)| (id.clone(), due(settings, slice, all)));
         vehicles.extend(planned.filter(|it| !it.1.is_empty()));
         Self { vehicles, plans, ..Self::default() }
-    }
-
-    /// Those of some vehicles that a slice will guard if the rules stay, each with its plans.
-    pub fn foresee<'a>(
-        settings: &Settings,
-        slice: Slice,
-        rules: &dyn Rules,
-        vehicles: impl Iterator<Item = &'a Vehicle>,
-    ) -> Plans {
-        let plans = rules.plans();
-        let of = |id| due(settings, slice, plans.get(id).map_or(&[], |it| it));
-        let all = vehicles.map(|id| (id.clone(), of(id)));
-        all.filter(|(id, plans)| !plans.is_empty() || rules.is_watched(id)).collect()
     }
 
     fn open(&self, vehicle: &Vehicle, subject: Subject) -> impl Iterator<Item = &IncidentId> {
@@ -172,15 +156,16 @@ impl State {
     /// Takes the guarded vehicles' fixes and alarms.
     pub fn patrol(&mut self, round: &mut Round, evidence: &Evidence) {
         let renewed = self.forget_erased(round, evidence);
-        self.hear_alarms(round, &evidence.alarms, &evidence.tracks);
+        self.copy_alarms(round, &evidence.tracks);
         let mut vehicles = std::mem::take(&mut round.patrol.vehicles);
         self.note_leaving(&round.patrol.leaving);
         vehicles.extend(round.patrol.leaving.iter().map(|it| (it.clone(), Vec::new())));
         round.patrol.released.iter().for_each(|it| _ = self.guards.remove(it));
-        for id in self.alerts.keys().filter(|it| it.subject.is_of_triage()) {
+        // The ledger ends the alerts of alarms.
+        let is_own = |it: Subject| it.is_of_triage() && it.rule() != Some(Rule::Alarm);
+        for id in self.alerts.keys().filter(|it| is_own(it.subject)) {
             // Nothing is left by which to tell when such a breach is over.
-            let needs_past =
-                id.subject.rule().is_some_and(|it| !matches!(it, Rule::Dark | Rule::Alarm));
+            let needs_past = id.subject.rule().is_some_and(|it| it != Rule::Dark);
             if needs_past && renewed.contains(&id.vehicle) {
                 self.end_breach(round, id, SilenceEnd::Erased, None);
                 continue;
@@ -188,9 +173,7 @@ impl State {
             round.patrol.open.entry(id.vehicle.clone()).or_default().push(id.clone());
             let is_raised =
                 round.cases.get(id).is_some_and(|it| it.assessment.raised == round.slice);
-            let is_unguarded = !vehicles.contains_key(&id.vehicle)
-                || (id.subject == Subject::Guard(Rule::Alarm)
-                    && round.patrol.leaving.contains(&id.vehicle));
+            let is_unguarded = !vehicles.contains_key(&id.vehicle);
             if id.subject != Subject::Silent && !is_raised && is_unguarded {
                 self.end_breach(round, id, SilenceEnd::Unguarded, None);
             }
@@ -200,13 +183,11 @@ impl State {
         // A crossing may be confirmed after the plan that forbade it has been replaced.
         let all_plans = round.patrol.plans.clone();
         let mut all_plans = walk(&all_plans);
-        for (vehicle, plans) in vehicles {
+        for vehicle in vehicles.into_keys() {
             let new = || Guard { unheard_since: Some(round.slice), ..Guard::default() };
             let before = known(&vehicle);
             let mut guard = before.cloned().unwrap_or_else(new);
             let seen = tracks(&vehicle).map_or(&[][..], |it| it);
-            guard.alarms.planned =
-                alarms::planned_after(&plans, round.settings.close_of(round.slice));
             let plans = all_plans(&vehicle).map_or(&[][..], |it| it);
             self.check(
                 round,

@@ -9,7 +9,7 @@ use super::dark::Contact;
 use super::fence::{Secured, Stay};
 use super::lonely::Site;
 use super::track::Trace;
-use super::{Guard, alarms, tail};
+use super::{Guard, tail};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct FirstGuard {
@@ -23,7 +23,7 @@ pub struct FirstGuard {
     departure: Option<Fix>,
     frozen: Option<Fix>,
     leap: Option<[Fix; 2]>,
-    alarms: alarms::Heard,
+    alarms: crate::ledger::legacy::Heard,
     tail: FirstTail,
 }
 

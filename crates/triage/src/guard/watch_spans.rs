@@ -64,11 +64,6 @@ impl State {
         ended
     }
 
-    /// Whether a vehicle was guarded in the last slice only for the last fixes of its watch.
-    pub(super) fn was_leaving(&self, vehicle: &Vehicle) -> bool {
-        self.watch_spans.get(vehicle).is_some_and(|it| it.is_leaving)
-    }
-
     pub(super) fn note_leaving(&mut self, leaving: &BTreeSet<Vehicle>) {
         let marked = self.watch_spans.iter().filter(|it| it.1.is_leaving).map(|it| it.0);
         for vehicle in Vec::from_iter(marked.chain(leaving).cloned()) {

@@ -1,10 +1,10 @@
 //! What the ledger of alarms holds.
 
 use convoy_core::time::rfc3339;
-use convoy_core::{Alarms, Fix, Millis, Point, Slice, Vehicle};
+use convoy_core::{Alarms, Fix, Millis, Point, Settings, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
-use crate::Assessment;
+use crate::{Assessment, Rules};
 
 /// An alert lists its first press and its latest, so many in all.
 const PRESSES_MAX: usize = 16;
@@ -14,6 +14,28 @@ const PRESSES_MAX: usize = 16;
 pub struct AlarmRow {
     pub fix: Fix,
     pub received_ms: Millis,
+}
+
+impl AlarmRow {
+    /// It keeps no speed or heading.
+    pub fn new(fix: Fix, received_ms: Millis) -> Self {
+        Self { fix: Fix { alarms: fix.alarms, ..Fix::new(fix.time_ms, fix.point) }, received_ms }
+    }
+
+    /// The slice that closes next after its arrival.
+    pub fn slice(&self, settings: &Settings) -> Slice {
+        settings.closed_at(self.received_ms) + 1
+    }
+
+    /// Its tracker's time, or its arrival if that cannot be right.
+    pub fn time_ms(&self, settings: &Settings) -> Millis {
+        self.fix.on_track(self.received_ms, settings.ahead_ms_max).time_ms
+    }
+
+    /// The order in which a vehicle's rows are decided.
+    pub fn order(&self) -> (Millis, Millis, Point, u64) {
+        (self.received_ms, self.fix.time_ms, self.fix.point, self.fix.alarms.bits())
+    }
 }
 
 /// One decision about a vehicle's alarms. It is made once, and never changed.
@@ -104,6 +126,8 @@ pub struct Presses {
     pub names: Alarms,
     /// In the order of their entries.
     pub listed: Vec<Press>,
+    /// Whether a release that listed no presses has raised the alert.
+    pub began_unlisted: bool,
 }
 
 impl Presses {
@@ -124,6 +148,11 @@ impl Presses {
         }
         self.reword();
         position.point
+    }
+
+    /// A mute hides an alert only if it names all its alarms.
+    pub fn is_muted(&self, rules: &dyn Rules, vehicle: &Vehicle, time_ms: Millis) -> bool {
+        rules.muted_alarms(vehicle, time_ms).contains(self.names)
     }
 
     /// Whether it counts alarms that it does not list.

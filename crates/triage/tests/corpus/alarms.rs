@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use convoy_core::arrivals::Arrivals;
-use convoy_core::evidence::Evidence;
 use convoy_core::{Alarms, Fix, Point, Settings};
-use convoy_triage::{Assessment, Entry, Input, Local, Machine, Plan, Rule, Step};
+use convoy_triage::{Entry, Local, Machine, Plan, Rule};
 
 use crate::{START_MS, Watched};
 
@@ -166,83 +164,13 @@ fn a_replay_skips_no_slice_that_has_only_an_alarm() {
     assert_eq!(course(&Vec::from_iter(found.into_values().flatten())), "A.");
 }
 
-/// Tells of each set of rows in turn as if it were all that the next slice has, and then takes that
-/// slice. Gives the last that was told, and the slice's own.
-fn tell_and_close(local: &mut Local, sets: &[&[Fix]]) -> (Assessment, Vec<Assessment>) {
-    let (settings, mut counted, mut told) = (Settings::default(), Default::default(), Vec::new());
-    let rules = Arc::new(Watched(["t".into()].into(), Default::default(), Default::default()));
-    let arrivals = |set: &[Fix]| {
-        let mut rows = Arrivals::default();
-        set.iter().for_each(|it| rows.add(&settings, (b"t", *it, it.time_ms), false));
-        rows
-    };
-    for set in sets {
-        let (machine, rows, tracks) = (local.machine(), arrivals(set), Default::default());
-        let guarded = machine.will_guard(&settings, &*rules, rows.0.keys());
-        told.extend(machine.foresee(
-            settings,
-            rules.clone(),
-            guarded,
-            &rows,
-            &tracks,
-            &mut counted,
-        ));
-    }
-    let machine = Machine::load([local.machine().save(true)], Default::default());
-    let mut turn =
-        Box::new(machine.take(Input { events: &[], settings, rules, intake: Default::default() }));
-    let (told, mut last) = (told.pop().unwrap(), sets.last().map(|it| arrivals(it)));
-    turn.uphold(&told, &counted);
-    loop {
-        let evidence = Evidence { alarms: last.take().unwrap_or_default(), ..turn.ask().nothing() };
-        match turn.answer(evidence, &mut |_, _, _| Vec::new()) {
-            Step::Asks(next) => turn = next,
-            Step::Done(machine, entries) => {
-                *local.machine() = *machine;
-                return (told, entries.into_iter().map(|it| it.assessment).collect());
-            }
-        }
-    }
-}
-
-/// With an alert that is open, it is N366.
-#[test]
-fn an_alert_that_was_told_is_raised_and_ends_though_its_row_is_gone_by_the_close() {
-    for earlier in [None, Some((50, placed(50, "sos")))] {
-        let mut local = truck(0, earlier);
-        run(&mut local, 100, true);
-        let (told, closed) = tell_and_close(&mut local, &[&[placed(100, "sos")], &[]]);
-        assert_eq!(closed, [told]);
-        assert_eq!([690, 800].map(|s| course(&run(&mut local, s, true))), ["", "."]);
-    }
-}
-
-/// N365
-#[test]
-fn an_alarm_that_was_told_counts_once_whether_its_row_stays_or_not() {
-    let [early, first, next] = [98, 100, 102].map(|s| placed(s, "sos"));
-    let [early_tow, tow] = [99, 101].map(|s| placed(s, "tow"));
-    for (sets, count) in [
-        (&[&[first][..], &[next]][..], 2),
-        (&[&[tow], &[next]], 2),
-        (&[&[first], &[next], &[early, next]], 3),
-        (&[&[first, tow], &[first]], 2),
-        (&[&[first], &[], &[first], &[first, next]], 2),
-        (&[&[tow], &[early_tow, tow]], 1),
-    ] {
-        let mut local = truck(0, []);
-        run(&mut local, 100, true);
-        let (told, closed) = tell_and_close(&mut local, sets);
-        assert_eq!((told.alarms(), closed), (count, vec![told]), "{sets:?}");
-    }
-}
-
 /// A truck whose SOS of 100 s release 0.6.0 has told, by that release's state at 200 s.
 fn upgraded(alarms: impl IntoIterator<Item = (i64, Fix)>) -> Local {
-    let mut local = truck(3_100, alarms);
     // Stored values are read as if zeros followed.
     let saved = [&include_bytes!("alarm-0.6.0.state")[..], &[0; 8]].concat();
-    *local.machine() = Machine::load([postcard::from_bytes(&saved).unwrap()], Default::default());
+    let machine = Machine::load([postcard::from_bytes(&saved).unwrap()], Default::default());
+    let mut local = Local::resume(&Settings::default(), machine);
+    local.fixes = truck(3_100, alarms).fixes;
     local
 }
 
@@ -251,12 +179,6 @@ fn what_release_0_6_0_has_told_stays_told() {
     let sos = |at_s, s| (at_s, placed(s, "sos"));
     let mut local = upgraded([sos(300, 100), sos(400, 400)]);
     assert_eq!([390, 3_000].map(|s| course(&run(&mut local, s, true))), ["", "+."]);
-}
-
-#[test]
-fn an_alarm_that_release_0_6_0_may_have_told_before_its_close_keeps_that_id() {
-    let told = |s| course(&run(&mut upgraded([(s, placed(s, "tow"))]), 3_000, true));
-    assert_eq!([199, 300].map(told), ["A..", "+."]);
 }
 
 #[test]
@@ -430,7 +352,7 @@ fn a_tracker_that_repeats_its_last_fix_has_each_alarm_raised_but_no_prompt_retry
 #[test]
 fn any_later_time_shows_that_a_clock_runs_and_so_that_a_repeat_is_one() {
     let sos = placed(100, "sos");
-    for later in [fix_at(101), unplaced(101, "door")] {
+    for later in [fix_at(101), placed(101, "door")] {
         for at_s in [200, 300, 400] {
             let rows = [(300, sos), (at_s, later), (600, sos), (2_000, sos)];
             assert_eq!(course(&run(&mut truck(101, rows), 3_000, true)), "A.");
@@ -464,16 +386,7 @@ fn a_backlog_places_a_press_whenever_it_came_and_the_guard_began() {
 }
 
 #[test]
-#[should_panic(expected = "N162")]
-#[expect(non_snake_case, reason = "it names a bug")]
-fn open_N162_a_press_without_gps_that_is_over_an_hour_late_has_its_place() {
-    let entries = run(&mut truck(4_100, [(4_000, unplaced(100, "sos"))]), 4_020, true);
-    assert_eq!(entries[0].assessment.raised_at, Some(fix_at(100).point), "N162");
-}
-
-#[test]
-#[should_panic(expected = "N345")]
-fn open_n345_a_press_that_is_sent_again_with_later_fixes_is_a_repeat() {
+fn a_press_that_is_sent_again_with_later_fixes_is_a_repeat() {
     let sos = placed(100, "sos");
     let backlog = (110..280).step_by(10).map(|s| (281, fix_at(s)));
     let rows = [(100, sos), (281, sos)].into_iter().chain(backlog);
@@ -542,13 +455,14 @@ fn a_plans_own_alarm_counts_if_it_is_from_before_the_plans_end() {
     }
 }
 
-/// N420. The truck is unheard from 100 s to 1,400 s.
+/// N420. The truck is unheard until 1,400 s, from the start or from 100 s on.
 #[test]
-fn a_late_press_with_no_earlier_position_in_reach_is_shown_at_the_next_and_not_at_the_latest() {
-    let shown = |at_s| {
-        let mut local = truck(100, [(at_s, unplaced(1_300, "sos"))]);
+fn a_late_press_with_no_earlier_position_is_shown_at_the_next_and_not_at_the_latest() {
+    let shown = |(gps_s, at_s)| {
+        let mut local = truck(gps_s, [(at_s, unplaced(1_300, "sos"))]);
         local.fixes.add(b"t", (1_400..4_100).step_by(10).map(fix_at).map(|it| (it, it.time_ms)));
         run(&mut local, at_s + 20, true)[0].assessment.raised_at.unwrap()
     };
-    assert_eq!([2_800, 4_000].map(shown), [95, 1_400].map(|it| fix_at(it).point));
+    let shown = [(100, 2_800), (100, 4_000), (0, 2_800), (0, 4_000)].map(shown);
+    assert_eq!(shown, [95, 95, 1_400, 1_400].map(|it| fix_at(it).point));
 }

@@ -19,7 +19,7 @@ fn an_action_on_an_alarm_is_entered_in_an_hour_of_its_life() {
     let (mut board, first) = (Board::under(Vec::new()), told(359, 1));
     assert_eq!([358, 359].map(|it| hour_of(&board.settings, it)), [0, 1]);
     board.publish(358, Vec::new());
-    board.foresee(vec![first.clone()]);
+    board.hear(first.clone());
     let hour = |it: &Board| it.detail(&first.incident, it.get(&first.incident).unwrap(), &[]).hour;
     assert_eq!(hour(&board), 1);
     board.publish(800, Vec::new());
@@ -31,7 +31,7 @@ fn a_resolve_stands_until_there_is_another_alarm_in_its_slice_or_a_later_one() {
     let mut board = Board::under(Vec::new());
     for (slice, alarms) in [(359, 1), (359, 2), (365, 3)] {
         board.publish(slice - 1, Vec::new());
-        board.foresee(vec![told(slice, alarms)]);
+        board.hear(told(slice, alarms));
         assert_eq!(board.waiting(), ["alarm-359-t"]);
         let (number, incident, state) = (alarms.into(), "alarm-359-t".into(), State::Resolved);
         let action =
@@ -54,14 +54,14 @@ fn each_alarm_between_two_closes_is_news_and_its_close_is_none() {
     let other = Assessment { incident: "alarm-359-u".parse().unwrap(), ..told(359, 1) };
     let mut heard = std::collections::BTreeSet::new();
     for (count, alarm) in (1..).zip([told(359, 1), other.clone(), told(359, 2)]) {
-        board.foresee(vec![alarm]);
+        board.hear(alarm);
         heard.extend(board.attention().marks);
         assert_eq!(heard.len(), count);
     }
-    let foreseen = board.attention();
+    let early = board.attention();
     board.publish(359, Vec::new());
     board.expect(vec![told(359, 2), other]);
-    assert_eq!(board.attention(), foreseen);
+    assert_eq!(board.attention(), early);
 }
 
 #[test]

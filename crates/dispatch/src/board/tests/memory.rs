@@ -102,7 +102,9 @@ impl Memory {
             }
         });
         if triages {
-            tasks.spawn(async move { crate::triage::run(&ranked).await });
+            tasks.spawn(async move {
+                tokio::join!(crate::alarms::run(&ranked), crate::triage::run(&ranked));
+            });
         }
         Node { dispatch, _tasks: tasks }
     }
@@ -187,6 +189,17 @@ impl Service for Memory {
         }
         let slices = stored.slices.range(after + 1..through + 1).map(|(_, it)| it.clone());
         Ok(FeedPage { slices: slices.collect(), through, published, losses: Default::default() })
+    }
+
+    fn alarm_shards(&self) -> usize {
+        1
+    }
+
+    async fn alarm_rows(&self, query: AlarmQuery) -> Result<AlarmRows> {
+        if query.wanted == WantedAlarms::Sealed {
+            self.published.subscribe().wait_for(|slice| *slice > query.after).await.ok();
+        }
+        Ok(AlarmRows { rows: Vec::new(), through: self.latest() })
     }
 
     async fn published(&self) -> Result<Slice> {

@@ -389,8 +389,16 @@ fn a_timely_alarm_is_read_as_soon_as_it_is_saved() {
             let sent_ms = cluster.now_ms();
             save(caller, Fix { alarms: Alarms::SOS, ..fix_at(sent_ms) }).await;
             let mut heard = 0;
-            for slice in settings.closed_at(sent_ms)..=settings.closed_at(cluster.now_ms()) + 2 {
-                heard += node.alarms(slice, vec![caller[0].as_str().into()]).await.unwrap().0.len();
+            for shard in
+                std::collections::BTreeSet::from_iter(node.alarm_shards_of(caller[0].as_bytes()))
+            {
+                let (after, wanted) =
+                    (settings.closed_at(sent_ms) - 1, convoy_service::WantedAlarms::RecentSos);
+                let found = node
+                    .alarm_rows(convoy_service::AlarmQuery { shard, after, wanted })
+                    .await
+                    .unwrap();
+                heard += found.rows.iter().filter(|it| it.0 == caller[0]).count();
             }
             assert_eq!(heard, 1, "{caller:?}");
         }

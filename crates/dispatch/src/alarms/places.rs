@@ -1,0 +1,117 @@
+//! Reads the positions that place a press which has none, or that show its tracker's clock to run.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use convoy_core::evidence::Tracks;
+use convoy_core::{Fix, Millis, Settings, Vehicle};
+use convoy_service::{Result, Service, ServiceError};
+use convoy_triage::ledger::PLACE_AHEAD_MS;
+use futures::future::join_all;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::book::Found;
+
+/// After this, a press is entered without the positions that have yet to come.
+const WAIT: Duration = Duration::from_millis(700);
+/// So many tracks are read from the files at once for presses that wait.
+const READS_MAX: usize = 16;
+/// The most that [`Service::tracks`] takes.
+const VEHICLES_MAX: usize = 1_000;
+/// How far before a press the files are read: at first, and then in one longer step.
+const BACK_MS: [Millis; 2] = [3_600_000, 6 * 3_600_000];
+
+pub struct Places<'a> {
+    service: &'a dyn Service,
+    settings: Settings,
+    reads: Semaphore,
+}
+
+impl<'a> Places<'a> {
+    pub fn new(service: &'a dyn Service, settings: Settings) -> Self {
+        Self { service, settings, reads: Semaphore::new(READS_MAX) }
+    }
+
+    /// Whether a track has a position so shortly before an instant that no better one is worth seeking.
+    pub fn is_placed(&self, track: &[Fix], time_ms: Millis) -> bool {
+        let shortly_before = time_ms - self.settings.lateness_ms..=time_ms;
+        track.iter().any(|it| shortly_before.contains(&it.time_ms))
+    }
+
+    /// What the shards have in memory, as far as they answer in time.
+    pub async fn recent(&self, vehicles: Vec<Vehicle>) -> Tracks {
+        let (settings, now_ms) = (&self.settings, self.service.now_ms());
+        let from_ms = settings.end_of(settings.closed_at(now_ms) + 1) - settings.look_back_ms;
+        // Each shard is asked by itself, since one may have no leader.
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        for vehicle in vehicles {
+            by_shard.entry(self.service.shard_of(vehicle.as_bytes())).or_default().push(vehicle);
+        }
+        let reads = by_shard.values().flat_map(|it| it.chunks(VEHICLES_MAX)).map(|some| {
+            timeout(
+                WAIT,
+                self.service.tracks(some.to_vec(), from_ms, now_ms + settings.ahead_ms_max),
+            )
+        });
+        join_all(reads).await.into_iter().flatten().flatten().flatten().collect()
+    }
+
+    /// The timely and late positions of some span of time.
+    async fn stored(
+        &self,
+        vehicle: &Vehicle,
+        [from_ms, until_ms]: [Millis; 2],
+    ) -> Result<Vec<Fix>> {
+        match self.service.whole_tracks(vec![vehicle.clone()], from_ms, until_ms).await {
+            Ok(whole) => Ok(whole.tracks.into_iter().flat_map(|it| it.1).collect()),
+            // They have expired or are lost.
+            Err(ServiceError::NotFound(_) | ServiceError::Rejected(_)) => Ok(Vec::new()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// What can be had within [`WAIT`] for the vehicles of some rows.
+    pub async fn at_once(&self, rows: &[Found]) -> Tracks {
+        let deadline = Instant::now() + WAIT;
+        let vehicles = BTreeSet::from_iter(rows.iter().map(|it| it.vehicle.clone()));
+        let mut tracks = self.recent(vehicles.into_iter().collect()).await;
+        let mut spans_ms = BTreeMap::new();
+        for Found { vehicle, row, .. } in rows {
+            let (track, time_ms) =
+                (tracks.get(vehicle).map_or(&[][..], |it| it), row.time_ms(&self.settings));
+            let suffices = match row.fix.is_unplaced() {
+                true => self.is_placed(track, time_ms),
+                false => track.iter().any(|it| it.time_ms > time_ms),
+            };
+            if !suffices {
+                spans_ms.insert(vehicle, [time_ms - BACK_MS[0], time_ms + PLACE_AHEAD_MS]);
+            }
+        }
+        let read = |(vehicle, span_ms)| async move {
+            let _turn = self.reads.acquire().await.ok()?;
+            Some((vehicle, self.stored(vehicle, span_ms).await.ok()?))
+        };
+        let reads = spans_ms.into_iter().map(|it| timeout_at(deadline, read(it)));
+        for (vehicle, track) in join_all(reads).await.into_iter().flatten().flatten() {
+            tracks.entry(vehicle.clone()).or_default().extend(track);
+        }
+        tracks
+    }
+
+    /// The positions around a press, and whether all that were sought could be read.
+    pub async fn at_leisure(&self, vehicle: &Vehicle, time_ms: Millis) -> (Vec<Fix>, bool) {
+        let (mut track, mut until_ms) = (Vec::new(), time_ms + PLACE_AHEAD_MS);
+        for from_ms in BACK_MS.map(|it| time_ms - it) {
+            match self.stored(vehicle, [from_ms, until_ms]).await {
+                Ok(more) => track.extend(more),
+                Err(_) => return (track, false),
+            }
+            if track.iter().any(|it| it.time_ms <= time_ms) {
+                break;
+            }
+            until_ms = from_ms;
+        }
+        (track, true)
+    }
+}

@@ -1,0 +1,53 @@
+//! The times of an alert of a tracker's alarms. Each press has one, which the ledger has stored.
+
+use convoy_core::{Millis, Slice};
+use convoy_triage::ledger::Press;
+
+use super::incident::{Happening, Incident, Names};
+use super::query::TimelineEntry;
+use crate::input::stamp;
+
+/// Its presses, and whether the first is among them. Releases up to 0.6.1 stored none.
+fn listed(incident: &Incident) -> (Vec<Press>, bool) {
+    let presses = incident.assessment.as_ref().and_then(|it| it.presses());
+    presses.map(|it| (it.listed.clone(), !it.began_unlisted)).unwrap_or_default()
+}
+
+pub fn first_ms(incident: &Incident) -> Option<Millis> {
+    let (presses, has_first) = listed(incident);
+    presses.first().filter(|_| has_first).map(|it| it.time_ms)
+}
+
+pub fn latest_ms(incident: &Incident) -> Option<Millis> {
+    let alert = incident.assessment.as_ref().filter(|it| it.presses().is_some())?;
+    Some(alert.silence?.last_fix_ms)
+}
+
+pub fn is_abridged(incident: &Incident) -> bool {
+    match incident.assessment.as_ref().and_then(|it| it.presses()) {
+        Some(presses) if !presses.listed.is_empty() => presses.is_abridged(),
+        _ => incident.abridged,
+    }
+}
+
+/// Any incident's timeline, in which each press is an entry at its own time.
+pub fn timeline(
+    incident: &Incident,
+    of_slice: impl Fn(&(Slice, Happening)) -> TimelineEntry,
+) -> Vec<TimelineEntry> {
+    let (presses, has_first) = listed(incident);
+    if presses.is_empty() {
+        return incident.timeline.iter().map(of_slice).collect();
+    }
+    let of_press = |(index, press): (usize, &Press)| {
+        let what = match index == 0 && has_first {
+            true => Happening::Started { kind: incident.kind, size: 1, from: Names::default() },
+            false => Happening::Alarm { explanation: press.words() },
+        };
+        TimelineEntry { at: stamp(press.time_ms), what }
+    };
+    let start = incident.timeline.front().filter(|_| !has_first);
+    let end = incident.timeline.back().filter(|it| matches!(it.1, Happening::Ended { .. }));
+    let presses = presses.iter().enumerate().map(of_press);
+    start.map(&of_slice).into_iter().chain(presses).chain(end.map(&of_slice)).collect()
+}
