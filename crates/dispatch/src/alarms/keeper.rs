@@ -190,14 +190,15 @@ impl Keeper<'_> {
     async fn read_shards(&self) -> Infallible {
         let (mut readers, mut count) = (FuturesUnordered::new(), 0);
         loop {
-            for shard in count..self.service.alarm_shards() {
+            let shards = count..self.service.alarm_shards().max(count);
+            count = shards.end;
+            for shard in shards {
                 // An earlier coordinator may have taken rings with it.
                 self.rung
                     .send_modify(|it| it.extend([true, false].map(|sos| ((shard, sos), None))));
                 readers.push(self.answer_bell(shard, true).boxed());
                 readers.push(self.answer_bell(shard, false).boxed());
                 readers.push(self.sweep(shard).boxed());
-                count += 1;
             }
             tokio::select! {
                 Some(()) = readers.next() => unreachable!("a reader never returns"),

@@ -226,6 +226,11 @@ fn a_press_is_entered_and_published_though_the_one_before_it_has_been_erased() {
         let found = Dispatch::new(node.clone()).page(slice - 1, slice + 1).await.unwrap().slices;
         let last = found.into_values().flat_map(|it| it.entries).next_back().unwrap();
         assert_eq!((last.assessment.incident.born, last.assessment.alarms()), (slice, 2));
+        assert_eq!(
+            last.assessment.raised_at,
+            Some(Point::default()),
+            "an erased fix has placed it"
+        );
     });
 }
 

@@ -15,7 +15,8 @@ fn listed(incident: &Incident) -> (Vec<Press>, bool) {
 
 pub fn first_ms(incident: &Incident) -> Option<Millis> {
     let (presses, has_first) = listed(incident);
-    presses.first().filter(|_| has_first).map(|it| it.time_ms)
+    let first_ms = presses.first().filter(|_| has_first).map(|it| it.time_ms);
+    first_ms.or(latest_ms(incident).filter(|_| incident.alarms() <= 1))
 }
 
 pub fn latest_ms(incident: &Incident) -> Option<Millis> {
@@ -37,7 +38,13 @@ pub fn timeline(
 ) -> Vec<TimelineEntry> {
     let (presses, has_first) = listed(incident);
     if presses.is_empty() {
-        return incident.timeline.iter().map(of_slice).collect();
+        let mut timeline = Vec::from_iter(incident.timeline.iter().map(of_slice));
+        // An earlier release has stored the time of only the latest press.
+        let last = timeline.iter_mut().rfind(|it| !matches!(it.what, Happening::Ended { .. }));
+        if let Some((last, time_ms)) = last.zip(latest_ms(incident)) {
+            last.at = stamp(time_ms);
+        }
+        return timeline;
     }
     let of_press = |(index, press): (usize, &Press)| {
         let what = match index == 0 && has_first {

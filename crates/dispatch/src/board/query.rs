@@ -222,8 +222,6 @@ pub struct Detail {
     pub hour: convoy_service::Hour,
     #[serde(skip)]
     pub alarms: u32,
-    #[serde(skip)]
-    pub settings: convoy_core::Settings,
     /// The number of the action on it that is pinned.
     #[serde(skip)]
     pub pinned: Option<u64>,
@@ -408,7 +406,6 @@ impl Board {
             members: incident.vehicles.iter().take(MEMBERS_MAX).cloned().collect(),
             timeline: presses::timeline(incident, entry),
             abridged: presses::is_abridged(incident),
-            settings: self.settings,
             actions: actions[actions.len().saturating_sub(ACTIONS_MAX)..].to_vec(),
             published,
             alarms: incident.alarms(),

@@ -6,12 +6,10 @@ use std::ops::Range;
 use convoy_core::time::rfc3339;
 use convoy_core::{Fix, Millis, Point};
 use convoy_service::WholeTracks;
-use jiff::Timestamp;
 use serde_json::{Value, json};
 
 use crate::board::incident::{Happening, Names};
 use crate::board::query::{Detail, TimelineEntry};
-use crate::input::stamp;
 use crate::triage::ranking::Ranking;
 
 pub struct Replay {
@@ -105,17 +103,6 @@ impl Replay {
         json!({ "type": "FeatureCollection", "features": features }).to_string().into_bytes()
     }
 
-    /// When the slice with this end told of it, as its page says. An alarm came since the close before,
-    /// and most likely at its own time.
-    fn time_of(&self, end: Timestamp) -> Timestamp {
-        let Detail { settings, alarms, summary, .. } = &self.detail;
-        if *alarms == 0 {
-            return end;
-        }
-        let close_ms = end.as_millisecond() + settings.lateness_ms;
-        summary.ranking.since.clamp(stamp(close_ms - settings.slice_ms), stamp(close_ms))
-    }
-
     /// An event in words.
     fn cause(&self, what: &Happening) -> String {
         let list = |Names { count, names }: &Names| match count - names.len() {
@@ -151,7 +138,7 @@ impl Replay {
         let Ranking { priority, reasons, since, motion, concern, earlier } = &summary.ranking;
         let mut facts = vec![("since", since.to_string())];
         if summary.alert {
-            facts.push(("raised", self.time_of(summary.raised).to_string()));
+            facts.push(("raised", summary.raised.to_string()));
             facts.push(("priority", priority.to_string()));
         }
         facts.extend(reasons.iter().map(|it| ("reason", format!("{}: {}", it.points, it.text))));
@@ -182,7 +169,7 @@ impl Replay {
         let id = inert(&self.detail.summary.id);
         write(["incident", "record", "time", "vehicle", "lat", "lon", "what", "by", "note"]);
         for TimelineEntry { at, what } in &self.detail.timeline {
-            let (at, name) = (self.time_of(*at).to_string(), word(json!(what)["type"].take()));
+            let (at, name) = (at.to_string(), word(json!(what)["type"].take()));
             write([&id, "event", &at, "", "", "", &name, "", &inert(&self.cause(what))]);
             let Happening::Changed { joined, left, .. } = what else { continue };
             for (name, names) in [("joined", joined), ("left", left)] {

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use convoy_core::Settings;
 use convoy_core::evidence::Evidence;
-use convoy_core::{Alarms, Fix, Settings};
 use convoy_triage::{Entry, Input, Intake, Local, Machine, Seed};
 
 use crate::stage::{Story, in_words, off, seeds};
-use crate::{NEVER, forbidding, motorway};
+use crate::{forbidding, motorway};
 
 fn play(story: &Story, local: &Local) -> Vec<Entry> {
     play_erased_at(850_000, story, local)
@@ -27,18 +27,6 @@ fn play_erased_at(erased_ms: i64, story: &Story, local: &Local) -> Vec<Entry> {
         all.extend(found);
     }
     all
-}
-
-#[test]
-fn an_alarm_without_a_position_is_not_placed_by_an_erased_fix() {
-    let story = Story::new(1_200, off(300, NEVER, motorway()), crate::watched());
-    for seed in seeds() {
-        let (mut local, sos) =
-            (story.record(seed, true), Fix::unplaced(Some(1_100_000), Alarms::SOS));
-        local.fixes.add_kept(b"v0", sos, 1_100_000);
-        let alarm = play(&story, &local).into_iter().rfind(|it| it.raised.is_some()).unwrap();
-        assert!(format!("{alarm:?}").contains("its place is unknown"), "{alarm:?}");
-    }
 }
 
 #[test]

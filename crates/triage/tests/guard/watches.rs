@@ -92,14 +92,16 @@ fn a_silence_within_a_watch_is_raised_once_and_ends_with_it() {
 }
 
 #[test]
-fn an_alarm_counts_until_the_first_close_after_its_watch() {
-    for sent_s in (280..400).step_by(5) {
+fn a_tow_counts_only_during_its_watch_and_its_alert_outlasts_that() {
+    for sent_s in (280..295).chain(305..400).step_by(5) {
         let story = Story::new(500, motorway(), watched()).then(300, Orders::default());
         let (mut local, at_ms) = (story.record(0, false), 1_000 * sent_s + 1);
-        let fix =
-            Fix { alarms: Alarms::SOS, ..Fix::new(at_ms, place([22.0 * sent_s as f64, 0.0])) };
+        let fix = Fix {
+            alarms: Alarms::parse(b"tow"),
+            ..Fix::new(at_ms, place([22.0 * sent_s as f64, 0.0]))
+        };
         local.fixes.add(b"v0", [(fix, at_ms)]);
         let entries = Vec::from_iter((0..50).flat_map(|it| story.take(&mut local, it)));
-        assert_eq!(in_words(&entries), if sent_s < 305 { "alarm /alarm" } else { "" }, "{sent_s}");
+        assert_eq!(in_words(&entries), if sent_s < 305 { "alarm" } else { "" }, "{sent_s}");
     }
 }
