@@ -70,30 +70,6 @@ pub struct Revocation {
     pub expires_ms: Millis,
 }
 
-/// A period of retention that has been ordered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Period {
-    /// The latest that was settled by then.
-    pub slice: Slice,
-    /// Otherwise it is that of the alerts.
-    pub of_fixes: bool,
-    /// 0 is for ever.
-    pub seconds: u64,
-}
-
-impl Period {
-    fn name(self) -> String {
-        let kind = if self.of_fixes { "fixes" } else { "alerts" };
-        format!("{kind}.{}.{}", self.slice, self.seconds)
-    }
-
-    fn parse(parts: &[&str]) -> Option<Self> {
-        let [kind @ ("fixes" | "alerts"), slice, seconds] = *parts else { return None };
-        let (slice, seconds) = (slice.parse().ok()?, seconds.parse().ok()?);
-        Some(Self { slice, of_fixes: kind == "fixes", seconds })
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum JournalEntry {
     Erased(Record),
@@ -105,11 +81,8 @@ pub enum JournalEntry {
     Fenced,
     /// The one entry that is not empty. It holds the latest [`Statement`].
     Statement,
-    /// Only the control log has these and the rest.
+    /// Only the control log has these.
     Revoked(Revocation),
-    Retained(Period),
-    /// A restore has held another timeline's period against its own, and kept the longer.
-    Weighed(Period),
 }
 
 impl JournalEntry {
@@ -121,8 +94,6 @@ impl JournalEntry {
             Self::Fenced => "fenced".into(),
             Self::Statement => "statement".into(),
             Self::Revoked(it) => format!("revoked.{}.{:032x}", it.expires_ms, it.digest),
-            Self::Retained(it) => format!("retained.{}", it.name()),
-            Self::Weighed(it) => format!("weighed.{}", it.name()),
         };
         format!("{timeline:016x}.{rest}")
     }
@@ -132,7 +103,7 @@ impl JournalEntry {
         matches!(self, Self::Revoked(it) if it.expires_ms < real_ms)
     }
 
-    /// `None` for a stranger's file.
+    /// `None` for a stranger's file, and for the periods of retention that release 0.6.1 noted.
     pub fn parse(file_name: &str) -> Option<(Timeline, Self)> {
         let parts = Vec::from_iter(file_name.split('.'));
         let entry = match parts[1..] {
@@ -145,8 +116,6 @@ impl JournalEntry {
                 expires_ms: expires_ms.parse().ok()?,
                 digest: u128::from_str_radix(digest, 16).ok()?,
             }),
-            ["retained", ..] => Self::Retained(Period::parse(&parts[2..])?),
-            ["weighed", ..] => Self::Weighed(Period::parse(&parts[2..])?),
             ["owner"] => Self::Owner,
             ["fenced"] => Self::Fenced,
             ["statement"] => Self::Statement,
@@ -204,25 +173,6 @@ pub struct Fork {
     pub version: u64,
     /// The last slice that they share. Backups of releases up to 0.6.0 do not tell it.
     pub slice: Option<Slice>,
-}
-
-impl Fork {
-    /// The periods that other timelines have had since the backup, and that the restore has yet to weigh.
-    /// An order of its own is later than those, and stands.
-    pub fn unweighed_periods(&self, journal: &Journal) -> BTreeSet<Period> {
-        let is_settled = |period: &Period| {
-            let mut own = journal.iter().filter(|(timeline, _)| *timeline == self.restore);
-            own.any(|(_, entry)| match entry {
-                JournalEntry::Retained(it) => it.of_fixes == period.of_fixes,
-                _ => *entry == JournalEntry::Weighed(*period),
-            })
-        };
-        let periods = journal.iter().filter_map(|(_, entry)| match *entry {
-            JournalEntry::Retained(it) | JournalEntry::Weighed(it) => Some(it),
-            _ => None,
-        });
-        periods.filter(|it| Some(it.slice) >= self.slice && !is_settled(it)).collect()
-    }
 }
 
 impl Catalog {
@@ -305,11 +255,21 @@ pub struct Statement {
 
 /// Why an inherited object may be gone.
 #[derive(Debug, PartialEq)]
-pub enum Fate {
+pub struct Fate {
+    /// What it was rewritten as, if anything was left of it.
+    pub successor: Option<Segment>,
     /// Retention has deleted what it had from before this instant.
-    Expired(Millis),
-    /// It was rewritten as this segment, or had nothing left.
-    Replaced(Option<Segment>),
+    pub expired_before_ms: Option<Millis>,
+}
+
+/// How far retention has come in the log that reads a statement.
+#[derive(Clone, Copy)]
+pub struct Expiry {
+    /// It deletes what is earlier by itself.
+    pub keep_from_ms: Millis,
+    /// What is earlier is older than a period that it has, or had when it went back. An object that
+    /// was deleted sooner has gone by a period that this log never knew, and is a loss to it.
+    pub due_ms: Millis,
 }
 
 impl Statement {
@@ -318,23 +278,29 @@ impl Statement {
         Self { keep_from_ms, catalog: Catalog { erasures: Vec::new(), ..catalog }, lineage }
     }
 
-    /// What `author` did with one of the `heir`'s segments, whose own retention has come to `keep_from_ms`.
+    /// What `author` did with one of the `heir`'s segments.
     pub fn fate(
         &self,
         author: Timeline,
         segment: &Segment,
         heir: &Catalog,
-        keep_from_ms: Millis,
+        expiry: Expiry,
     ) -> Option<Fate> {
         let is_in = |catalog: &Catalog, it: &Segment| {
             catalog.segments.iter().any(|own| (own.checksum, own.born) == (it.checksum, it.born))
         };
         let (first_ms, last_ms) = segment.span_ms;
-        if last_ms < keep_from_ms || is_in(&self.catalog, segment) {
+        if last_ms < expiry.keep_from_ms || is_in(&self.catalog, segment) {
             return None;
         }
-        if self.keep_from_ms > first_ms.max(keep_from_ms) {
-            return Some(Fate::Expired(self.keep_from_ms.min(last_ms + 1)));
+        let is_cut = self.keep_from_ms > first_ms.max(expiry.keep_from_ms);
+        let expired_before_ms = is_cut.then(|| self.keep_from_ms.min(last_ms + 1));
+        if expired_before_ms > Some(expiry.due_ms) {
+            return None;
+        }
+        let ends_as = |successor| Some(Fate { successor, expired_before_ms });
+        if self.keep_from_ms > last_ms {
+            return ends_as(None);
         }
         if !self.has_held(author, segment, &heir.lineage) {
             return None;
@@ -346,12 +312,9 @@ impl Statement {
         let may_be_erased = self.catalog.erased_before_ms > Some(last_ms);
         let is_within = |it: &&&Segment| first_ms <= it.span_ms.0 && it.span_ms.1 <= last_ms;
         match Vec::from_iter(overlapping.iter().filter(is_within))[..] {
-            [] if overlapping.is_empty() && may_be_erased => Some(Fate::Replaced(None)),
+            [] if overlapping.is_empty() && may_be_erased => ends_as(None),
             // It may have been uploaded only after the statement.
-            [&new] => Some(Fate::Replaced(Some(Segment {
-                remote: new.remote.or(Some(author)),
-                ..new.clone()
-            }))),
+            [&new] => ends_as(Some(Segment { remote: new.remote.or(Some(author)), ..new.clone() })),
             _ => None,
         }
     }
@@ -374,6 +337,12 @@ impl Statement {
 mod tests {
     use super::*;
 
+    const EXPIRY: Expiry = Expiry { keep_from_ms: 0, due_ms: 21 };
+
+    fn replaced(successor: Option<Segment>) -> Option<Fate> {
+        Some(Fate { successor, expired_before_ms: None })
+    }
+
     #[test]
     fn an_erasure_comes_back_from_a_file_name_that_does_not_name_its_vehicle() {
         let erasure = Erasure { vehicle: "truck-7".into(), before_ms: 1234 };
@@ -385,26 +354,10 @@ mod tests {
         let replayed = Erasure::from(record);
         assert_eq!((replayed.named(), replayed.record()), (None, erasure.record()));
         assert!(replayed.is_of(b"truck-7") && !replayed.is_of(b"truck-70"));
-        let period = Period { slice: 7, of_fixes: false, seconds: 600 };
-        for entry in [JournalEntry::Retained(period), JournalEntry::Weighed(period)] {
-            assert_eq!(JournalEntry::parse(&entry.file_name(1)), Some((1, entry)));
-        }
-        assert_eq!(["", "notes", "ab.erased.x.1"].map(JournalEntry::parse), [None; 3]);
-    }
-
-    #[test]
-    fn a_restore_weighs_each_later_period_once_and_none_against_an_order_of_its_own() {
-        use JournalEntry::{Retained, Weighed};
-        let fork = Fork { parent: 1, restore: 3, version: 0, slice: Some(10) };
-        let [early, fixes, alerts, own] = [(9, true), (10, true), (11, false), (12, false)]
-            .map(|(slice, of_fixes)| Period { slice, of_fixes, seconds: 0 });
-        let mut journal =
-            Journal::from([(1, Retained(early)), (1, Retained(fixes)), (2, Weighed(alerts))]);
-        assert_eq!(fork.unweighed_periods(&journal), [fixes, alerts].into());
-        journal.insert((3, Retained(own)));
-        assert_eq!(fork.unweighed_periods(&journal), [fixes].into());
-        journal.insert((3, Weighed(fixes)));
-        assert_eq!(fork.unweighed_periods(&journal), [].into());
+        assert_eq!(
+            ["", "notes", "ab.erased.x.1", "ab.retained.fixes.7.600"].map(JournalEntry::parse),
+            [None; 4]
+        );
     }
 
     #[test]
@@ -428,11 +381,16 @@ mod tests {
             let catalog =
                 Catalog { version, segments, erased_before_ms: Some(21), ..Catalog::default() };
             Statement { keep_from_ms, catalog, lineage: Lineage::default() }
-                .fate(author, &old, &heir, 0)
+                .fate(author, &old, &heir, EXPIRY)
         };
-        assert_eq!(fate(1, 9, 0, &[&new, &next]), Some(Fate::Replaced(Some(new.clone()))));
-        assert_eq!(fate(1, 9, 0, &[&next]), Some(Fate::Replaced(None)));
-        assert_eq!(fate(1, 9, 25, &[&next]), Some(Fate::Expired(21)));
+        assert_eq!(fate(1, 9, 0, &[&new, &next]), replaced(Some(new.clone())));
+        assert_eq!(fate(1, 9, 0, &[&next]), replaced(None));
+        let expired = |successor, ms| Some(Fate { successor, expired_before_ms: Some(ms) });
+        assert_eq!(fate(1, 9, 25, &[&next]), expired(None, 21));
+        assert_eq!(fate(1, 9, 11, &[&new, &next]), expired(Some(new.clone()), 11));
+        // The heir's period has not reached it.
+        let early = Statement::new(40, Catalog::default(), Lineage::default());
+        assert_eq!(early.fate(1, &next, &heir, EXPIRY), None);
         // It is still listed, is not yet born, is a stranger's, or was merged into something wider.
         assert_eq!(fate(1, 9, 15, &[&old, &next]), None);
         assert_eq!(fate(1, 3, 0, &[]), None);
@@ -450,9 +408,9 @@ mod tests {
         heir.lineage = heir.lineage_as(2, 1);
         let fates = [None, Some(20), Some(21)].map(|erased_before_ms| {
             let catalog = Catalog { version: 9, erased_before_ms, ..Catalog::default() };
-            Statement::new(Millis::MIN, catalog, Lineage::default()).fate(1, &old, &heir, 0)
+            Statement::new(Millis::MIN, catalog, Lineage::default()).fate(1, &old, &heir, EXPIRY)
         });
-        assert_eq!(fates, [None, None, Some(Fate::Replaced(None))]);
+        assert_eq!(fates, [None, None, replaced(None)]);
     }
 
     #[test]
@@ -471,7 +429,7 @@ mod tests {
             Statement { keep_from_ms: 0, lineage: catalog.lineage.clone(), catalog },
             restore(3, &all),
         );
-        let fates = all.map(|segment| statement.fate(2, &segment, &heir, 0));
-        assert_eq!(fates, [Some(Fate::Replaced(Some(new))), None]);
+        let fates = all.map(|segment| statement.fate(2, &segment, &heir, EXPIRY));
+        assert_eq!(fates, [replaced(Some(new)), None]);
     }
 }

@@ -18,7 +18,7 @@ mod rewrite;
 pub use catalog::{Catalog, Edit, Erasure, Kind, Segment, Span, cover, overlaps};
 pub use index::{Damage, Entry, Index};
 pub use journal::{
-    Fate, Fork, Journal, JournalEntry, Leases, Lineage, Period, Record, Revocation, Statement,
+    Expiry, Fate, Fork, Journal, JournalEntry, Leases, Lineage, Record, Revocation, Statement,
     Timeline, has_all_since,
 };
 pub use late::{BlockId, LATE_AGE_MS_MAX, Sieve, Tombstones, encode_late};

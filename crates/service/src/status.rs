@@ -207,6 +207,8 @@ pub struct ClusterStatus {
     /// 0 if all fixes are kept.
     #[serde(default)]
     pub fixes_retention_s: u64,
+    #[serde(default)]
+    pub former_retention: crate::FormerRetention,
     pub problems: Vec<String>,
     /// Those of the `problems` that leave the cluster whole, so that a restart or a backup may go ahead.
     #[serde(default)]

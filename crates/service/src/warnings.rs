@@ -28,6 +28,45 @@ impl WebhookStatus {
     }
 }
 
+/// The periods that a restore or a loss of disks has turned off, and that have not been ordered again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FormerRetention {
+    pub fixes_s: Option<u64>,
+    pub alerts_s: Option<u64>,
+}
+
+impl FormerRetention {
+    /// Names the orders that bring them back, if there are any.
+    pub fn warning(self) -> Option<String> {
+        let order = |seconds, only| format!("`convoy admin retain {}{only}`", period(seconds));
+        let orders = match (self.fixes_s, self.alerts_s) {
+            (None, None) => return None,
+            (Some(fixes_s), None) => order(fixes_s, " --only fixes"),
+            (None, Some(alerts_s)) => order(alerts_s, " --only alerts"),
+            (Some(fixes_s), Some(alerts_s)) if fixes_s == alerts_s => order(fixes_s, ""),
+            (Some(fixes_s), Some(alerts_s)) => {
+                format!(
+                    "{} and {}",
+                    order(fixes_s, " --only fixes"),
+                    order(alerts_s, " --only alerts")
+                )
+            }
+        };
+        Some(format!(
+            "retention is off and the disks will fill, since the cluster has gone back and may have \
+             forgotten a longer period. If none was ordered, give {orders}"
+        ))
+    }
+}
+
+/// As `convoy admin retain` takes it.
+fn period(seconds: u64) -> String {
+    let units = [(86_400, "d"), (3_600, "h"), (60, "min")];
+    let fit = units.into_iter().find(|(length, _)| seconds.is_multiple_of(*length));
+    let (length, unit) = fit.unwrap_or((1, "s"));
+    format!("{}{unit}", seconds / length)
+}
+
 /// What a node's front ends know, and its status should show.
 pub enum Report {
     Webhooks(Vec<WebhookStatus>),
@@ -68,6 +107,7 @@ impl ClusterStatus {
             )
         });
         self.warnings = webhooks.chain(certificates).chain(waiting).chain(triage).collect();
+        self.warnings.extend(self.former_retention.warning());
         self.problems.retain(|problem| !self.warnings.contains(problem));
         self.problems.extend_from_slice(&self.warnings);
     }

@@ -510,6 +510,7 @@ impl Service for Fake {
             zones: Vec::new(),
             fixes_retained_from: 0,
             fixes_retention_s: 0,
+            former_retention: Default::default(),
             charter: Charter::clone(&*self.charter()?),
             now_ms: NOW_MS,
             coordinator: "node-0".into(),

@@ -168,6 +168,21 @@ async fn set(
     Ok(())
 }
 
+/// Names the order that turns retention on again, also after a takeover that got only part of the way.
+async fn take_over(client: &Client, order: Order) -> anyhow::Result<()> {
+    let outcome = client.order(&order).await;
+    if outcome.is_ok() {
+        eprintln!("this cluster has taken its original's place");
+    }
+    if let Ok(status) = client.status().await
+        && let Some(warning) = status.former_retention.warning()
+    {
+        eprintln!("{warning}");
+    }
+    outcome?;
+    Ok(())
+}
+
 /// Gives 0 for `forever`, and for nothing else.
 pub fn parse_period_s(text: &str) -> Result<u64, &'static str> {
     if text == "forever" {
@@ -217,10 +232,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                 Order::Erase { vehicle },
             )
         }
-        Action::TakeOver { without_lease, accept_loss } => (
-            "this cluster has taken its original's place".into(),
-            Order::TakeOver { without_lease, accept_loss },
-        ),
+        Action::TakeOver { without_lease, accept_loss } => {
+            let order = Order::TakeOver { without_lease, accept_loss };
+            return take_over(&args.connect.connect()?, order).await;
+        }
         Action::Backup { name } => {
             (format!("each node has saved backups/{name} in its folder"), Order::Backup { name })
         }
@@ -233,6 +248,19 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::parse_period_s;
+
+    #[test]
+    fn the_period_that_status_asks_for_is_read_as_the_former_one() {
+        for seconds in [601, 660, 7_200, 90_000, 30 * 86_400] {
+            let former = convoy_service::FormerRetention { fixes_s: Some(seconds), alerts_s: None };
+            let warning = former.warning().unwrap();
+            let (_, words) = warning.split_once("`convoy admin retain ").unwrap();
+            assert_eq!(
+                super::parse_period_s(words.strip_suffix(" --only fixes`").unwrap()),
+                Ok(seconds)
+            );
+        }
+    }
 
     #[test]
     fn a_period_is_never_guessed() {

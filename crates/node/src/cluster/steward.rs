@@ -226,10 +226,6 @@ impl Call for Command {
         let mut next = node.view()?.topology.clone();
         let periods = Periods::of(&self.order, self.version)?;
         if control.machine.state.lock().has_obeyed(self.number) {
-            // The coordinator that logged it may have died before it told the journals.
-            if let Some(periods) = periods {
-                periods.in_force(&control).write_down(&node.control, &control).await;
-            }
             return Ok(None);
         }
         if next.version != self.version {
@@ -257,13 +253,7 @@ impl Call for Command {
             Err(Fault::Service(ServiceError::Unavailable(_))) => {
                 Ok(Some(node.view()?.topology.version))
             }
-            Err(fault) => Err(fault),
-            Ok(()) => {
-                if let Some(periods) = periods {
-                    periods.write_down(&node.control, &control).await;
-                }
-                Ok(None)
-            }
+            outcome => outcome.map(|()| None),
         }
     }
 }

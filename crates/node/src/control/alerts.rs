@@ -19,7 +19,7 @@ use tokio::sync::watch;
 
 use crate::codec::{decode, decode_stored, encode};
 use crate::history::HistoryNode;
-use crate::history::logs::{Archivist, date_of};
+use crate::history::logs::{Archivist, date_of, first_slice_from};
 use crate::rpc::{Result, unavailable};
 
 /// The first byte of both kinds of file.
@@ -123,6 +123,9 @@ pub struct AlertLog {
     /// A checkpoint has them at its end. Only the control log lists the restarts.
     #[serde(skip)]
     pub losses: Losses,
+    /// In the control log: some log lacks files of earlier slices, which this one may still list.
+    #[serde(skip)]
+    pub gone_before: Option<Slice>,
 }
 
 impl AlertLog {
@@ -181,6 +184,11 @@ impl AlertLog {
         self.filed.front().unwrap_or(&self.open.after) + 1
     }
 
+    /// The oldest slice that can be read. It is for readers, and never for what deletes.
+    pub fn whole_from(&self) -> Slice {
+        self.retained_from().max(self.gone_before.unwrap_or(Slice::MIN))
+    }
+
     /// Finds the volume that holds the slice following `after`, unless it has expired.
     pub fn shelf(&self, after: Slice) -> Result<Shelf> {
         if after >= self.open.after {
@@ -188,8 +196,9 @@ impl AlertLog {
         }
         let later = self.filed.partition_point(|&start| start <= after);
         let through = *self.filed.get(later).unwrap_or(&self.open.after);
-        let expired = || format!("the oldest slice that is retained is {}", self.retained_from());
-        let found = later.checked_sub(1).ok_or_else(|| ServiceError::NotFound(expired()))?;
+        let expired = || format!("the oldest slice that is retained is {}", self.whole_from());
+        let found = later.checked_sub(1).filter(|_| after + 1 >= self.whole_from());
+        let found = found.ok_or_else(|| ServiceError::NotFound(expired()))?;
         Ok(Shelf::Filed { after: self.filed[found], through })
     }
 
@@ -240,6 +249,15 @@ impl<M: Machine + Keeper> Archivist for M {
 
     async fn keep_from_ms(&self, settings: &Settings) -> Millis {
         settings.start_of(self.retained_from() - 1)
+    }
+
+    /// A volume needs the file of groups that is dated just before its first slice.
+    async fn whole_from(&self, gone_before_ms: Millis, settings: &Settings) -> Slice {
+        match self.shelf(first_slice_from(gone_before_ms, settings) - 1) {
+            Ok(Shelf::Filed { through, .. }) => through + 1,
+            Ok(Shelf::Memory(volume)) => volume.after + 1,
+            Err(_) => self.retained_from(),
+        }
     }
 }
 

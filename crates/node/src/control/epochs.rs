@@ -26,6 +26,9 @@ impl State {
         if self.has_epoch(id) {
             return;
         }
+        if cause != EpochCause::TakeOver {
+            self.suspend_retention();
+        }
         self.epochs.push(Epoch { id, cause, lost_from: self.alerts.published + 1 });
     }
 }
@@ -49,7 +52,11 @@ impl Call for BeginEpoch {
     type Reply = ();
 
     async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<()> {
-        node.leading()?.propose(&Command::Epoch { id: self.id, cause: self.cause }, &[]).await
+        let control = node.leading()?;
+        if control.machine.state.lock().has_epoch(self.id) {
+            return Ok(());
+        }
+        control.propose(&Command::Epoch { id: self.id, cause: self.cause }, &[]).await
     }
 }
 

@@ -232,8 +232,10 @@ impl Call for ReadInputs {
         let control = node.leading()?;
         control.replica.read_barrier().await?;
         let (file, open) = {
-            let inputs = &control.machine.state.lock().school.inputs;
-            (inputs.filed.iter().copied().find(|&last| last >= self.0), inputs.open.clone())
+            let state = control.machine.state.lock();
+            let inputs = &state.school.inputs;
+            let is_due = |last: &Slice| *last >= self.0 && Some(*last) >= state.alerts.gone_before;
+            (inputs.filed.iter().copied().find(is_due), inputs.open.clone())
         };
         let record = match file {
             Some(last) => read_file(&node.histories, CONTROL, &file_name(last)).await?,

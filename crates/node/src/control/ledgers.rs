@@ -312,8 +312,10 @@ impl Call for ReadLedger {
             let Some(book) = state.ledgers.0.get(&query.ledger) else {
                 return Ok(LedgerPage::default());
             };
-            let page = LedgerPage { expired: book.expired, last: book.last, ..Default::default() };
-            let files = book.files_for(&query).take(PAGE_FILES);
+            let gone = book.files.iter().take_while(|it| Some(it.1) < state.alerts.gone_before);
+            let expired = gone.last().map_or(book.expired, |(last, _)| *last);
+            let page = LedgerPage { expired, last: book.last, ..Default::default() };
+            let files = book.files_for(&query).filter(|(last, _)| *last > expired).take(PAGE_FILES);
             let files =
                 files.map(|file| (file_name(query.ledger, file), book.numbers_through(file.0)));
             (page, Vec::from_iter(files), book.open.clone())

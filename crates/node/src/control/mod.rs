@@ -17,6 +17,7 @@ pub mod retention;
 mod revocations;
 pub mod school;
 pub mod stamps;
+mod suspension;
 mod tenant_destinations;
 
 use std::collections::BTreeMap;
@@ -46,6 +47,7 @@ use self::receipts::{Effect, OrderNumber, Receipts};
 use self::records::{ChangeRecords, Records};
 use self::retention::{FixRetention, Periods, Tally, Uptime};
 use self::school::{Learning, School};
+use self::suspension::{NoteExpiry, Suspension};
 use crate::base::BaseNode;
 use crate::base::replicas::require_leading;
 use crate::chunks::Proposer;
@@ -67,13 +69,13 @@ crate::rpc::calls! {
     116 => epochs::BeginEpoch,
     117 => epochs::ReadEpochs,
     119 => stamps::AskStamp,
-    130 => retention::CountAge,
+    130 => suspension::AskDue,
     131 => overtaken::TakeTurn,
     132 => overtaken::AddInTurn,
     133 => inputs::AddInputs,
     134 => inputs::ReadInputs,
     135 => inputs::NewestDigest,
-    138 => retention::RetainAgain,
+    138 => suspension::NoteExpiry,
     139 => revocations::RevokeAgain,
 }
 
@@ -157,7 +159,7 @@ pub enum Command {
     Barrier,
     Append(AppendEntries),
     Tally(Tally),
-    /// A restore repeats an order so. Earlier releases have logged the order itself.
+    /// Only earlier releases have logged this.
     Retain(Periods),
     Order(OrderNumber, Effect),
     /// No later stamp is before this time.
@@ -192,6 +194,8 @@ pub enum Command {
         has_witness: bool,
         epoch: u64,
     },
+    /// See `suspension`.
+    NoteExpiry(NoteExpiry),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -216,6 +220,8 @@ pub struct State {
     /// Oldest first.
     #[serde(skip)]
     pub epochs: Vec<Epoch>,
+    #[serde(skip)]
+    suspension: Suspension,
 }
 
 pub struct ControlMachine {
@@ -421,7 +427,7 @@ async fn change_aside<S: Clone + Send + 'static, T: Send + 'static>(
 fn save(state: &State, head: Bytes) -> Vec<u8> {
     let State { receipts, stamp_ms, continuity, episodes, alerts, .. } = state;
     let of_version_9 = (state, head, receipts, stamp_ms, continuity, episodes, &alerts.losses);
-    let of_version_10 = (&state.epochs,);
+    let of_version_10 = (&state.epochs, &state.suspension, alerts.gone_before);
     encode(&(STATE_VERSION, of_version_9, of_version_10))
 }
 
@@ -432,7 +438,7 @@ fn load(saved: &[u8]) -> io::Result<(State, Knowledge, usize)> {
     }
     let (of_version_9, of_version_10) = decode_stored(STATE_VERSION, saved)?;
     let (mut state, head) = State::assemble(of_version_9);
-    (state.epochs,) = of_version_10;
+    (state.epochs, state.suspension, state.alerts.gone_before) = of_version_10;
     let (knowledge, parts) = Knowledge::load_head(&head).map_err(io::Error::other)?;
     Ok((state, knowledge, parts))
 }
@@ -478,6 +484,7 @@ impl Machine for ControlMachine {
                     state.adopt(topology, has_witness);
                     state.begin_epoch(epoch, EpochCause::StaleCopy);
                 }
+                Command::NoteExpiry(note) => state.note_expiry(note),
                 Command::Epoch { id, cause } => state.begin_epoch(id, cause),
                 Command::EndDoubt => state.end_doubt(),
                 Command::Rejoin { from, to } => state.rejoin(from, to),

@@ -7,22 +7,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use convoy_core::{Millis, Slice};
-use convoy_history::{JournalEntry, Period};
 use convoy_service::{Order, ServiceError};
-use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::ControlNode;
-use super::alerts::SLICES_A_FILE;
 use super::{Command, ControlCopy, State};
 use crate::clock::real_span;
-use crate::history::journal;
-pub use crate::history::logs::{CountAge, RetainAgain};
-use crate::rpc::{Call, Result, unavailable};
-use crate::topology::CONTROL;
+use crate::rpc::{Result, unavailable};
 
 /// A shorter retention would cut into what a restart or a late reader needs.
 pub const PERIOD_S_MIN: u64 = 600;
@@ -117,31 +110,6 @@ impl Periods {
         let [fixes_s, alerts_s] = [fixes, alerts].map(|is_meant| is_meant.then_some(seconds));
         Ok(Some(Self { version, fixes_s, alerts_s }))
     }
-
-    /// Without those that a later order has replaced.
-    pub fn in_force(self, control: &ControlCopy) -> Self {
-        let state = control.machine.state.lock();
-        let fixes_s = self.fixes_s.filter(|it| *it == state.fixes_retention_s());
-        let alerts_s = self.alerts_s.filter(|it| *it == state.topology.retention_s);
-        Self { fixes_s, alerts_s, ..self }
-    }
-
-    /// Puts an order that has been carried out in the [journal], for a restore of an earlier backup.
-    pub async fn write_down(self, node: &ControlNode, control: &ControlCopy) {
-        let (slice, node) = (*control.machine.settled.borrow(), &*node.histories);
-        let write = async |(of_fixes, seconds): (bool, Option<u64>)| {
-            let Some(seconds) = seconds else { return };
-            let entry = JournalEntry::Retained(Period { slice, of_fixes, seconds });
-            let (on_disks, ()) = tokio::join!(
-                journal::spread(node, CONTROL, entry),
-                journal::try_to_store(node, CONTROL, entry)
-            );
-            if let Err(fault) = on_disks {
-                tracing::warn!(%fault, "a restore may undo a period of retention");
-            }
-        };
-        join_all([(true, self.fixes_s), (false, self.alerts_s)].map(write)).await;
-    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -167,7 +135,15 @@ impl State {
         self.set_topology(next)?;
         let period_s = Some(fixes_s).filter(|&seconds| seconds != self.topology.retention_s);
         self.fixes = FixRetention { period_s, from: Some(from) };
+        self.suspension.fixes.awaits_order &= periods.fixes_s.is_none();
+        self.suspension.alerts.awaits_order &= periods.alerts_s.is_none();
         Ok(())
+    }
+
+    pub(super) fn retain_for_ever(&mut self) {
+        let periods =
+            Periods { version: self.topology.version, fixes_s: Some(0), alerts_s: Some(0) };
+        self.set_periods(periods).expect("nothing else in the topology changes");
     }
 
     /// Comes before the alerts get a period from an order that this log has missed. Nothing tells whether
@@ -208,11 +184,8 @@ impl State {
 }
 
 impl ControlCopy {
-    /// Logs a span of real time for which this copy has led. None counts while the period is in doubt.
+    /// Logs a span of real time for which this copy has led.
     pub async fn tally(&self, node: &ControlNode, ran: Duration, is_confirmed: bool) -> Result<()> {
-        let is_in_doubt = node.histories.of(CONTROL)?.may_lack_a_period(&node.histories);
-        let (ran, is_confirmed) =
-            if is_in_doubt { (Duration::ZERO, false) } else { (ran, is_confirmed) };
         let (charter, voters) = (node.known_charter()?, self.replica.state().voters);
         let wall_ms = node.agreed_wall_ms(&voters);
         let now_ms = charter.clock_ms(wall_ms.ok_or_else(|| unavailable("the time is unknown"))?);
@@ -224,62 +197,6 @@ impl ControlCopy {
     pub async fn begin_tallies(&self, node: &ControlNode) -> Result<()> {
         let has_begun = self.machine.state.lock().uptime.has_begun();
         if has_begun { Ok(()) } else { self.tally(node, Duration::ZERO, false).await }
-    }
-}
-
-impl Call for CountAge {
-    /// Whether retention will get there. It does not if the original's period was cut after the backup.
-    type Reply = bool;
-
-    async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<bool> {
-        let (control, charter) = (node.leading()?, node.known_charter()?);
-        // Each log asks, and each must see what has been counted for the others.
-        let _turn = node.histories.ageing.lock().await;
-        control.propose(&Command::Barrier, &[]).await?;
-        // Retention moves by whole files of alerts.
-        let until_ms = self.until_ms + (SLICES_A_FILE + 3) * charter.settings.slice_ms;
-        let short_ms = {
-            let state = control.machine.state.lock();
-            let period_s =
-                if self.of_fixes { state.fixes_retention_s() } else { state.topology.retention_s };
-            let period_ms = (period_s as Millis).saturating_mul(1000);
-            if period_ms <= 0 || node.readers_ms() - self.until_ms < period_ms {
-                return Ok(false);
-            }
-            let aged_until_ms = state.uptime.aged_until_ms(period_ms);
-            until_ms - aged_until_ms.ok_or_else(|| unavailable("no time has been counted yet"))?
-        };
-        if short_ms > charter.settings.slice_ms {
-            control.tally(node, real_span(short_ms, charter.clock_speed), false).await?;
-        }
-        Ok(true)
-    }
-}
-
-/// A shorter period is not repeated, since it may be the very mistake that the restore is to undo.
-impl Call for RetainAgain {
-    type Reply = ();
-
-    async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<()> {
-        let length = |seconds: &u64| if *seconds == 0 { u64::MAX } else { *seconds };
-        let longer = |of_fixes, own_s| {
-            let all = self.0.iter().filter(|it| it.of_fixes == of_fixes).map(|it| it.seconds);
-            all.max_by_key(length).filter(|it| length(it) > length(&own_s))
-        };
-        let periods = {
-            let control = node.leading()?;
-            let state = control.machine.state.lock();
-            Periods {
-                version: state.topology.version,
-                fixes_s: longer(true, state.fixes_retention_s()),
-                alerts_s: longer(false, state.topology.retention_s),
-            }
-        };
-        if periods.fixes_s.or(periods.alerts_s).is_none() {
-            return Ok(());
-        }
-        tracing::warn!(periods.fixes_s, periods.alerts_s, "retaining longer, as the journals say");
-        node.governing()?.propose(&Command::Retain(periods), &[]).await
     }
 }
 

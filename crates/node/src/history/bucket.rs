@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use object_store::ObjectStore;
+use futures::stream::BoxStream;
 use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore};
 use tokio::time::{Instant, timeout};
 
 use crate::rpc::{Fault, Result, unavailable};
@@ -42,14 +43,25 @@ pub(super) async fn ask<T>(
     }
 }
 
-/// Reads only that part of its folder's listing where the object would be.
+/// Skips the part of its folder's listing that sorts before the object.
 pub(super) async fn is_listed(objects: &dyn ObjectStore, path: &Path) -> Result<bool> {
     let key = path.as_ref();
     let folder = Path::from(key.rsplit_once('/').map_or("", |(folder, _)| folder));
     let just_before = Path::from(&key[..key.len() - 1]);
-    let listing = objects.list_with_offset(Some(&folder), &just_before);
-    let mut rest = listing.try_skip_while(|it| std::future::ready(Ok(it.location < *path)));
-    Ok(require(rest.try_next()).await?.is_some_and(|next| next.location == *path))
+    contains(objects.list_with_offset(Some(&folder), &just_before), path).await
+}
+
+/// A store may list its keys in any order, so only the end of a listing shows that one is absent.
+async fn contains(
+    mut listing: BoxStream<'_, object_store::Result<ObjectMeta>>,
+    path: &Path,
+) -> Result<bool> {
+    while let Some(object) = require(listing.try_next()).await? {
+        if object.location == *path {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The time that a log gives each request of an upload.
@@ -122,6 +134,18 @@ mod tests {
         store.delete(&path).await.unwrap();
         store.config_mut(|config| config.wait_list_per_call = Duration::from_secs(3600));
         assert!(ask(&store, &path, gateway()).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn an_object_is_found_in_a_listing_of_any_order() {
+        let store = InMemory::new();
+        for key in ["a/1.fenced", "a/1.owner", "a/2.owner"] {
+            store.put(&key.into(), "".into()).await.unwrap();
+        }
+        let sorted: Vec<_> = store.list(None).try_collect().await.unwrap();
+        let reversed = || Box::pin(futures::stream::iter(sorted.iter().rev().cloned().map(Ok)));
+        assert!(contains(reversed(), &"a/1.fenced".into()).await.unwrap());
+        assert!(!contains(reversed(), &"a/2.fenced".into()).await.unwrap());
     }
 
     #[tokio::test(start_paused = true)]

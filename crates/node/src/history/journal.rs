@@ -1,7 +1,7 @@
 //! Where a log's journal is kept: beside each node's `data/`, and in the object store.
 //!
 //! The catalog records every erasure, and the journal is a copy of that record which a restore does
-//! not take back. The control log's has the revoked tokens, and the periods of retention.
+//! not take back. The control log's has the revoked tokens.
 //! [`super::lineage`] reads it. `journal/erasure-outlasts-a-restore.md` gives the reasons.
 
 use std::collections::BTreeSet;
@@ -91,11 +91,6 @@ pub(super) async fn keep(node: &HistoryNode, history: &History) {
     }
 }
 
-/// Whether it is one of the control log's orders, of which no catalog has a record.
-fn is_order(entry: &JournalEntry) -> bool {
-    matches!(entry, JournalEntry::Revoked(_) | JournalEntry::Retained(_) | JournalEntry::Weighed(_))
-}
-
 /// No log has the revocations, so a disk that is new or was down takes them from each member's journal.
 async fn copy_revocations(node: &HistoryNode, history: &History) {
     let mut heard = BTreeSet::new();
@@ -109,7 +104,7 @@ async fn copy_revocations(node: &HistoryNode, history: &History) {
             let (disks, journals): (BTreeSet<_>, Vec<_>) =
                 ask_each(node, &some, &ReadJournal(CONTROL)).await.into_iter().unzip();
             let mut news = Journal::from_iter(journals.into_iter().flatten());
-            news.retain(|(_, it)| is_order(it) || *it == JournalEntry::Owner);
+            news.retain(|(_, it)| matches!(it, JournalEntry::Revoked(_) | JournalEntry::Owner));
             let has_most = |it: &BTreeSet<_>| {
                 2 * holders.iter().filter(|at| it.contains(*at)).count() > holders.len()
             };
@@ -305,7 +300,7 @@ impl<'a> Stored<'a> {
         Ok(())
     }
 
-    /// Adds the orders on this disk, earlier timelines' too, that the control log's `journal` lacks, and deletes spent ones.
+    /// Adds the revocations on this disk, earlier timelines' too, that the control log's `journal` lacks, and deletes spent ones.
     pub(super) async fn mirror_revocations(
         &self,
         node: &HistoryNode,
@@ -314,7 +309,7 @@ impl<'a> Stored<'a> {
     ) -> Result<()> {
         let on_disk = ReadJournal(CONTROL).serve(&node.shared(), Bytes::new()).await?;
         for &(timeline, entry) in on_disk.difference(journal) {
-            if is_order(&entry) {
+            if let JournalEntry::Revoked(_) = entry {
                 self.add(timeline, entry).await?;
             }
         }

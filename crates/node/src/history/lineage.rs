@@ -1,8 +1,7 @@
 //! What a restored log learns from the journals of the timelines before it.
 //!
 //! Its leader replays their erasures before any fix is read. It goes on following the store, since a
-//! drill's original goes on too. An object that the original has deleted is let go only if that
-//! wrote a statement of it, so a wrong or half-copied bucket deletes nothing.
+//! drill's original goes on too.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,19 +9,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Millis;
-use convoy_history::{
-    Catalog, Edit, Fate, Journal, JournalEntry, Kind, Lineage, Segment, Timeline, has_all_since,
-};
+use convoy_history::{Catalog, Edit, Journal, JournalEntry, Lineage, Timeline, has_all_since};
 use convoy_replica::Replica;
-use convoy_service::Descent;
+use convoy_service::{Descent, EpochCause};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::HistoryNode;
 use super::journal::{Stored, founded_as};
-use super::logs::{CountAge, RevokeAgain};
+use super::logs::{BeginEpoch, RevokeAgain};
 use super::machine::commit;
-use super::remote::{INTERVAL, SWEEP_EVERY, has, has_any};
+use super::remote::{INTERVAL, SWEEP_EVERY, has_any};
 use super::resume::{AWAITS_STORE, NOT_REPEATED};
 use super::{History, Job};
 use crate::rpc::{Call, Fault, Result, unavailable};
@@ -160,7 +157,7 @@ pub(super) fn authors(lineage: &Lineage, journal: &Journal, own: Timeline) -> BT
 }
 
 pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica) {
-    let mut followed: Option<((usize, usize, usize, bool), Instant)> = None;
+    let mut followed: Option<(_, Instant)> = None;
     let mut asked = BTreeSet::new();
     loop {
         let is_replayed = history.is_resumed(node);
@@ -171,7 +168,8 @@ pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica
                 node.view().ok().filter(|_| is_drill).map_or(0, |it| it.topology.nodes.len());
             let orders = state.catalog.erased.len() + state.revocations.0;
             let waits = awaits_store(node, &state.catalog.lineage);
-            ((orders, state.missed_objects().count(), nodes, waits), is_drill)
+            let era = node.view().map_or(0, |it| it.topology.era());
+            ((orders, state.missed_objects().count(), nodes, waits, era), is_drill)
         };
         if !replica.state().leading || node.known_charter().is_err() {
             followed = None;
@@ -212,10 +210,19 @@ impl Heir<'_> {
         if !self.history.is_resumed(self.node) {
             return self.resume(stored.as_ref()).await.map(|()| false);
         }
+        if self.node.view()?.topology.era() > 0 {
+            // The control log may have forgotten how far this log's retention has come.
+            self.tell_expiry(Millis::MIN).await?;
+        }
+        if self.history.group == CONTROL && self.may_lack_a_period() {
+            let begin = BeginEpoch { id: self.node.view()?.cluster, cause: EpochCause::Restore };
+            self.node.ask(CONTROL, &begin).await?;
+        }
         let has_asked_all = self.hear_other_disks(asked).await?;
         let Some(stored) = stored else { return Ok(has_asked_all) };
         let journal = stored.list().await?;
-        let (is_settled, catalog) = (self.learn(&stored, &journal).await?, self.history.catalog());
+        self.learn(&stored, &journal).await?;
+        let catalog = self.history.catalog();
         if self.history.is_shard(self.node)? {
             stored.mirror(&catalog, &journal).await?;
             if !catalog.erased.is_empty() {
@@ -233,7 +240,17 @@ impl Heir<'_> {
         if journal.contains(&(stored.own, JournalEntry::Fenced)) {
             return Err(unavailable(FENCED));
         }
-        Ok(is_settled && has_asked_all)
+        Ok(has_asked_all)
+    }
+
+    /// Whether this is a drill that has not heard its store. If release 0.6.1 restored it, it has no epoch
+    /// yet, and has been waiting to learn of longer periods there.
+    fn may_lack_a_period(&self) -> bool {
+        let catalog = self.history.catalog();
+        let has_objects = |it: &Arc<History>| it.state.lock().has_objects();
+        let copies = Vec::from_iter(self.node.copies.lock().values().cloned());
+        let lacks_store = self.node.env.remote.is_none() && copies.iter().any(has_objects);
+        catalog.is_muted_drill() && (lacks_store || awaits_store(self.node, &catalog.lineage))
     }
 
     /// What erasures need after a takeover that did not reach the store, which was dead or not set.
@@ -296,8 +313,8 @@ impl Heir<'_> {
         }
     }
 
-    /// Does what the other timelines have written down. Says if that is all done.
-    pub(super) async fn learn(&self, stored: &Stored<'_>, journal: &Journal) -> Result<bool> {
+    /// Does what the other timelines have written down.
+    pub(super) async fn learn(&self, stored: &Stored<'_>, journal: &Journal) -> Result<()> {
         let lineage = self.history.catalog().lineage.clone();
         let authors = authors(&lineage, journal, stored.own);
         let binds = |it: &Timeline| *it == stored.own || authors.contains(it);
@@ -305,7 +322,9 @@ impl Heir<'_> {
         if lineage.is_drill() && self.history.is_shard(self.node)? {
             self.repeat(&lineage, journal.clone(), (&[], true)).await?;
         }
-        self.learn_periods(journal.iter().copied().filter(|it| binds(&it.0)).collect()).await?;
+        if journal.iter().any(|(_, entry)| *entry == JournalEntry::Statement) {
+            self.inherit().await?;
+        }
         self.edit(|catalog| {
             let mut lineage = catalog.lineage.clone();
             lineage.unheard.retain(|&it, &mut bound_ms| {
@@ -313,44 +332,6 @@ impl Heir<'_> {
             });
             (lineage != catalog.lineage).then_some(Edit::Lineage(lineage))
         })
-        .await?;
-        let (mut is_settled, is_owner) = (true, lineage.has_taken().next().is_some());
-        // Its own statement is ahead of a log that has gone on from a stale copy.
-        for author in authors.into_iter().filter(|_| !is_owner).chain([stored.own]) {
-            if journal.contains(&(author, JournalEntry::Statement)) {
-                is_settled &= self.inherit(stored, author).await?;
-            }
-        }
-        Ok(is_settled)
-    }
-
-    /// Lets go of the objects that an author's statement explains, and that are really gone. Says if
-    /// that is all done, or else retention has yet to catch up.
-    pub(super) async fn inherit(&self, stored: &Stored<'_>, author: Timeline) -> Result<bool> {
-        let Some(statement) = stored.statement_of(author).await? else { return Ok(true) };
-        let (node, group, catalog) = (self.node, self.history.group, self.history.catalog());
-        let keep_from_ms = self.history.log.keep_from_ms(&node.known_charter()?.settings).await;
-        let mut expired = None;
-        let may_explain = |it: &&Segment| it.remote == Some(author) || catalog.is_inherited(it);
-        for old in catalog.segments.iter().rev().filter(may_explain) {
-            let fate = statement.fate(author, old, &catalog, keep_from_ms);
-            let is_covered = |until_ms| expired.is_some_and(|(_, it)| it >= until_ms);
-            match fate {
-                None => {}
-                Some(Fate::Expired(until_ms)) if is_covered(until_ms) => {}
-                Some(_) if has(node, group, old).await? => {}
-                Some(Fate::Expired(until_ms)) => expired = Some((old.kind, until_ms)),
-                Some(Fate::Replaced(Some(new))) if !has(node, group, &new).await? => {}
-                Some(Fate::Replaced(new)) => {
-                    self.edit(|catalog| {
-                        let place = catalog.segments.iter().position(|it| it == old)?;
-                        Some(Edit::Replace(place..place + 1, new.clone()))
-                    })
-                    .await?;
-                }
-            }
-        }
-        let Some((kind, until_ms)) = expired else { return Ok(true) };
-        Ok(!node.ask(CONTROL, &CountAge { of_fixes: kind != Kind::Pack, until_ms }).await?)
+        .await
     }
 }

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use convoy_core::{Millis, Settings, Slice};
-use convoy_history::{Erasure, Kind, Period, Span};
+use convoy_history::{Erasure, Kind, Span};
 use convoy_replica::Machine;
 use convoy_service::EpochCause;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,11 @@ pub trait Archivist: Machine {
     /// What is earlier has expired.
     async fn keep_from_ms(&self, settings: &Settings) -> Millis;
 
+    /// The first slice from which on it has everything, if the files from before an instant are gone too.
+    async fn whole_from(&self, gone_before_ms: Millis, settings: &Settings) -> Slice {
+        first_slice_from(gone_before_ms.max(self.expired_ms().await), settings)
+    }
+
     /// Fixes from before this may be gone.
     async fn expired_ms(&self) -> Millis {
         Millis::MIN
@@ -42,23 +47,30 @@ pub trait Archivist: Machine {
     }
 }
 
+/// The first slice that begins at an instant or later.
+pub fn first_slice_from(time_ms: Millis, settings: &Settings) -> Slice {
+    settings.slice_of(time_ms.saturating_sub(1)) + 1
+}
+
 /// The instant under which a file of the control log or of an annex is kept.
 pub fn date_of(name: &str, settings: &Settings) -> Option<Millis> {
     let slice: Slice = name.rsplit_once('-')?.1.parse().ok()?;
     PACKED.iter().any(|kind| name.starts_with(kind)).then(|| settings.start_of(slice))
 }
 
-/// Tells the coordinator of a restore that its original's retention has deleted what was older than
-/// `until_ms`. So much of the time since the backup then counts as running time, and no more.
+/// Asks the coordinator before which instant history is older than a period that the cluster has, or
+/// had when it went back.
 #[derive(Serialize, Deserialize)]
-pub struct CountAge {
+pub struct AskDue {
     pub of_fixes: bool,
-    pub until_ms: Millis,
 }
 
-/// Has the coordinator of a restore take those of some periods that are longer than its own.
+/// Tells the coordinator that a retention which it has forgotten has deleted some of a log's history.
 #[derive(Serialize, Deserialize)]
-pub struct RetainAgain(pub Vec<Period>);
+pub struct NoteExpiry {
+    pub of_fixes: bool,
+    pub whole_from: Slice,
+}
 
 /// Has the coordinator revoke those of some tokens that the control log still has.
 #[derive(Serialize, Deserialize)]

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::HistoryNode;
+use super::inherit::is_unexplained;
 use super::read::holders;
 use super::remote::{INTERVAL, SWEEP_EVERY, has, is_sound};
 use super::{History, Job, State};
@@ -144,7 +145,7 @@ pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica
             };
             state.missed_objects().filter(is_due).cloned().collect()
         };
-        let mut losses = Vec::new();
+        let (mut losses, mut has_asked_leader) = (Vec::new(), false);
         let check = async {
             for segment in &suspects {
                 let (name, is_there) =
@@ -156,6 +157,11 @@ pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica
                 }
                 let rest = SEEK_AGAIN_AFTER[usize::from(is_there)];
                 let Some(doubt) = ask_others(node, history.group, segment, is_there).await else {
+                    // The leader strikes off all that the statements explain, and those are not noted.
+                    if !has_asked_leader && !history.state.lock().is_lost(segment) {
+                        is_unexplained(node, history.group, segment).await?;
+                        has_asked_leader = true;
+                    }
                     losses.push(history.note_lost(replica, segment, rest));
                     continue;
                 };

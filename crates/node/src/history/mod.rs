@@ -11,6 +11,7 @@
 mod bucket;
 pub mod compaction;
 pub mod folder;
+mod inherit;
 pub mod journal;
 pub mod lease;
 pub mod lineage;
@@ -18,7 +19,6 @@ pub mod logs;
 mod loss;
 pub mod machine;
 pub mod missed;
-mod periods;
 pub mod read;
 mod recall;
 pub mod remote;
@@ -68,6 +68,7 @@ crate::rpc::calls! {
     204 => resume::AskRestored,
     205 => journal::NoteRevocations,
     206 => recall::ForgoStore,
+    207 => inherit::IsUnexplained,
 }
 
 /// How long a file outlasts its merge, for the exports and backups that are under way.
@@ -86,8 +87,6 @@ pub struct HistoryNode {
     merging: tokio::sync::Mutex<()>,
     /// The turn to use a slow link to the object store.
     uploading: tokio::sync::Mutex<()>,
-    /// The turn to count a restored cluster's age, while this node is the coordinator.
-    pub(crate) ageing: tokio::sync::Mutex<()>,
     /// Each log's turn to name files, which passes from one copy to the next.
     naming: Mutex<BTreeMap<GroupId, Arc<tokio::sync::Mutex<()>>>>,
     /// What the files that are being written have yet to take of the disk.
@@ -346,7 +345,6 @@ impl HistoryNode {
             paced_until: Default::default(),
             merging: Default::default(),
             uploading: Default::default(),
-            ageing: Default::default(),
             naming: Default::default(),
             claimed_bytes: Default::default(),
             log_refused: Default::default(),

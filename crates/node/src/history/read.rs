@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::HistoryNode;
 use super::folder::{Folder, PIECE_BYTES};
+use super::inherit::is_unexplained;
 use super::logs::date_of;
 use super::{GRACE, lost_file, missed, remote};
 use crate::rpc::{Call, Fault, PATIENCE, Result, Tagged, unavailable};
@@ -284,6 +285,10 @@ impl Reader {
             let answer = timeout(self.patience.max(PATIENCE), asked).await;
             if let Some(doubt) = answer.map_err(|_| Fault::Slow(file.log.clone()))? {
                 return Err(doubt.into_fault());
+            }
+            if !is_unexplained(node, group, &self.segment).await? {
+                let name = &suspect.file_name;
+                return Err(unavailable(format!("{name} has just expired, or been rewritten")));
             }
         }
         Err(ServiceError::Rejected(file.to_string()).into())

@@ -105,6 +105,10 @@ async fn recall_for_log(node: &HistoryNode, history: &History, replica: &Replica
                 && let Ok(heard) = heir.recall(&history.catalog().lineage, &asked).await
                 && (!needs_store || heard.has_store || heir.await_store().await.is_ok())
             {
+                if needs_store && heard.has_store {
+                    // Otherwise the first reads would meet objects that have been rewritten, and fail.
+                    timeout(HEAD_START, heir.inherit()).await.ok();
+                }
                 unheard.retain(|at| !heard.disks.contains_key(at));
                 history.state.lock().recalled_in_term = Some(state.term);
             }
@@ -127,7 +131,7 @@ pub(super) struct Heard {
 
 impl Heard {
     /// What binds, and what drills have written on those disks.
-    pub(super) fn with_drills(&self) -> Journal {
+    fn with_drills(&self) -> Journal {
         self.disks.values().flatten().chain(&self.binding).copied().collect()
     }
 }

@@ -222,10 +222,12 @@ async fn sweep(heir: Heir<'_>, store: &RemoteStore, heard_at: Instant) -> Result
         survey(node, (store, history.group), (&catalog, &kept), &taken).await?;
     let stored = Stored::of(node, history.group)?.expect("the node has a store");
     let is_listed = |it: &&Segment| history.state.lock().catalog.segments.contains(it);
-    let is_settled = missing.is_empty() || heir.inherit(&stored, stored.own).await?;
-    let mut is_behind = !is_settled || !missing.iter().all(is_listed);
-    // Objects from beyond its version are no strays yet, and a new erasure must leave none of them.
-    if !is_behind && catalog.erasures.iter().any(|it| it.named().is_some()) {
+    if !missing.is_empty() {
+        heir.inherit().await?;
+    }
+    let mut is_behind = !missing.iter().all(is_listed);
+    // Objects from beyond its version are no strays yet, and an erasure must leave none of them.
+    if !is_behind && !catalog.erasures.is_empty() {
         let last_born = last_born(&stored, history.group).await?;
         is_behind = Some(catalog.version) < last_born;
         while Some(history.catalog().version) < last_born {

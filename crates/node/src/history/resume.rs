@@ -134,9 +134,6 @@ impl Heir<'_> {
                 // Alerts need this log, so only the tokens wait for the store.
                 let holders = holders(node, group)?;
                 let heard = self.recall(&lineage, &holders).await?;
-                if !is_old {
-                    self.weigh_periods(fork, heard.with_drills()).await?;
-                }
                 lineage.unheard.retain(|&it, _| {
                     let vouching = heard.disks.values().filter(|disk| has_all_since(disk, it, 0));
                     stored.is_some() && !heard.has_store && 2 * vouching.count() <= holders.len()
@@ -227,7 +224,6 @@ impl Heir<'_> {
         if is_control {
             if !some.is_empty() {
                 let heard = self.recall(&lineage, some).await?;
-                self.learn_periods(heard.with_drills()).await?;
                 asked.extend(heard.disks.into_keys());
             }
             return Ok(left.iter().all(|at| asked.contains(at)));

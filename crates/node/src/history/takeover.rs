@@ -207,11 +207,7 @@ impl Call for FindLastCopies {
         let store = store(node)?;
         let stored = Stored::of(node, group)?.expect("the node has a store");
         // What it does not list by the takeover is deleted, rewritten objects too.
-        if !heir.learn(&stored, &stored.list().await?).await? {
-            rejected(
-                "retention is still catching up with the original's; try again shortly".into(),
-            )?;
-        }
+        heir.learn(&stored, &stored.list().await?).await?;
         let (catalog, has_lost) = {
             let state = history.state.lock();
             (state.catalog.clone(), !state.lost.is_empty())

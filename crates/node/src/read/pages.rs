@@ -133,7 +133,7 @@ impl Call for ReadFeed {
                 return Err(Fault::Elsewhere(None));
             }
             let after = match self {
-                Self::Oldest => alerts.retained_from() - 1,
+                Self::Oldest => alerts.whole_from() - 1,
                 Self::After(after) => after.max(first - 1),
                 Self::Latest => alerts.published,
             };

@@ -39,11 +39,11 @@ impl Call for ReadStatus {
         let reports = node.cluster.fresh_reports();
         let (published, retained_from) = {
             let alerts = &control.machine.state.lock().alerts;
-            (alerts.published, alerts.retained_from())
+            (alerts.published, alerts.whole_from())
         };
-        let (fixes_retained_from, fixes_retention_s) = {
+        let (fixes_retained_from, fixes_retention_s, former_retention) = {
             let state = control.machine.state.lock();
-            (state.fixes_retained_from(), state.fixes_retention_s())
+            (state.fixes_whole_from(), state.fixes_retention_s(), state.former_retention())
         };
         let routes = control.machine.state.lock().school.status();
         let nodes = nodes(topology, &reports);
@@ -90,6 +90,7 @@ impl Call for ReadStatus {
             retained_from,
             fixes_retained_from,
             fixes_retention_s,
+            former_retention,
             retention_s: topology.retention_s,
             problems,
             warnings: Vec::new(),

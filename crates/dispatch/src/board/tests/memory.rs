@@ -280,6 +280,7 @@ impl Service for Memory {
             retention_s: 0,
             fixes_retained_from: FIRST + 1,
             fixes_retention_s: 0,
+            former_retention: Default::default(),
             problems: Vec::new(),
             warnings: Vec::new(),
             nodes: Vec::new(),

@@ -252,11 +252,12 @@ async fn restore_later(is_store_wrong: bool) -> (Arc<Cluster>, ClusterStatus) {
 fn a_restore_lets_go_of_what_its_originals_retention_has_deleted_and_of_little_more() {
     run_all(0..1, async |_| {
         let (cluster, then) = restore_later(false).await;
+        cluster.node(0).unwrap().order(Order::Retain { seconds: 0 }).await.unwrap();
         let status = cluster.heal().await;
         assert!(status.lost_files().is_empty(), "{:?}", status.lost_files());
-        // The original ran on for 150 slices, and the restore has run for 45.
+        // The original ran on for 150 slices, and its retention moves by 18.
         let advance = status.fixes_retained_from - then.fixes_retained_from;
-        assert!((100..150 + 45 + 25).contains(&advance), "{advance}");
+        assert!((100..150 + 25).contains(&advance), "{advance}");
         assert!(!export(&cluster).await.unwrap().is_empty());
     });
 }

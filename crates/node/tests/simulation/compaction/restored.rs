@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use convoy_core::evidence::Ask;
 use convoy_core::{Fix, FixBatch, Point, Verdict};
-use convoy_history::{Erasure, JournalEntry, Period, Statement};
+use convoy_history::{Erasure, JournalEntry, Statement};
 use convoy_node::RemoteStore;
 use convoy_replica::sim::DiskImage;
-use convoy_service::{ClusterStatus, EpochCause, Order, Service};
+use convoy_service::{ClusterStatus, EpochCause, FormerRetention, Order, Service, ServiceError};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -593,26 +593,25 @@ fn an_erasure_after_a_takeover_with_a_dead_store_binds_later_restores_and_no_run
 }
 
 #[test]
-fn a_restore_takes_a_longer_period_that_was_ordered_since_its_backup_and_no_shorter_one() {
+fn a_restore_turns_retention_off_and_status_names_the_orders_that_bring_it_back() {
     run_all(0..2, async |seed| {
         let mut story = Story::new(seed).await;
-        for seconds in [9_000_000, 90_000] {
-            order(&story.original, Order::Retain { seconds }).await.unwrap();
-            sleep(crate::seconds(10.0)).await;
-        }
+        order(&story.original, Order::RetainFixes { seconds: 864_000 }).await.unwrap();
+        order(&story.original, Order::RetainAlerts { seconds: 90_000 }).await.unwrap();
         story.images = back_up(&story.original, "with-periods").await;
-        order(&story.original, Order::RetainFixes { seconds: 900_000 }).await.unwrap();
-        order(&story.original, Order::RetainAlerts { seconds: 9_000 }).await.unwrap();
         let restored = if seed == 0 {
             story.restore_in_place().await;
             story.original
         } else {
             story.restore_elsewhere(seed + 100, true).await
         };
-        tokens(&*restored.node(0).unwrap()).await;
-        sleep(seconds(10.0)).await;
-        let status = restored.node(0).unwrap().status().await.unwrap();
-        assert_eq!([status.fixes_retention_s, status.retention_s], [900_000, 90_000]);
+        assert_eq!(periods_s(&restored).await, [0, 0]);
+        let orders =
+            "`convoy admin retain 10d --only fixes` and `convoy admin retain 25h --only alerts`";
+        let status = until_it_says(&restored, orders).await;
+        assert_eq!(status.problems, status.warnings);
+        order(&restored, Order::Retain { seconds: 0 }).await.unwrap();
+        assert_eq!(restored.heal().await.former_retention, FormerRetention::default());
     });
 }
 
@@ -632,35 +631,34 @@ async fn story_of_a_short_period(seed: u64) -> Story {
 }
 
 #[test]
-fn a_drills_longer_period_binds_the_next_restore_on_its_machines_and_those_after_that_owner() {
+fn no_period_of_a_drill_outlasts_the_next_restore_and_a_takeover_keeps_the_restores_own() {
     run_all(0..1, async |_| {
         let story = story_of_a_short_period(1).await;
         let cluster = &story.original;
         story.restore_in_place().await;
-        cluster.heal().await;
-        order(cluster, Order::RetainFixes { seconds: 0 }).await.unwrap();
-        let beside = story.restore_elsewhere(2, true).await;
-        assert_eq!(periods_s(&beside).await, [1_800, 1_800]);
-        (0..3).for_each(|server| beside.crash(server));
-
+        assert_eq!(periods_s(cluster).await, [0, 0]);
+        order(cluster, Order::Retain { seconds: 90_000 }).await.unwrap();
         story.restore_in_place().await;
-        assert_eq!(periods_s(cluster).await, [0, 1_800]);
+        assert_eq!(periods_s(cluster).await, [0, 0]);
+        order(cluster, Order::Retain { seconds: 9_000 }).await.unwrap();
         order(cluster, TAKE_OVER_AT_A_LOSS).await.unwrap();
-        (0..3).for_each(|server| cluster.crash(server));
-        assert_eq!(periods_s(&*story.restore_elsewhere(3, true).await).await, [0, 1_800]);
+        assert_eq!(periods_s(cluster).await, [9_000, 9_000]);
     });
 }
 
 /// The first restore's store is dead, and the second's is not set.
 #[test]
-fn nothing_expires_before_a_restore_has_heard_its_store_and_its_own_order_then_stands() {
+fn nothing_expires_in_a_restore_that_does_without_its_store_until_its_own_order() {
     run_all(0..2, async |seed| {
         let story = story_of_a_short_period(1).await;
         order(&story.original, Order::Retain { seconds: 0 }).await.unwrap();
         (0..3).for_each(|server| story.original.crash(server));
         story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6));
         let cluster = story.restore_elsewhere(2, seed == 0).await;
-        sleep(seconds(300.0)).await;
+        sleep(seconds(20.0)).await;
+        let blindly = Order::TakeOver { without_lease: true, accept_loss: false };
+        assert!(order(&cluster, blindly).await.unwrap_err().contains("delivers webhooks"));
+        sleep(seconds(280.0)).await;
         order(&cluster, Order::TrustClock).await.unwrap();
         order(&cluster, Order::RetainAlerts { seconds: 90_000 }).await.unwrap();
         sleep(seconds(60.0)).await;
@@ -706,93 +704,100 @@ fn nothing_expires_in_a_drill_without_its_store_if_only_shards_have_objects() {
     });
 }
 
-/// The journals are as a coordinator leaves them that dies right after logging the order. The second
-/// restore's period for alerts was cut before the repeat.
 #[test]
-fn the_repeat_of_an_order_puts_its_periods_in_the_journals_if_they_still_hold() {
-    run_all(0..2, async |seed| {
-        let story = story_of_a_short_period(0).await;
-        let cluster = &story.original;
+fn the_repeat_of_an_order_from_before_the_backup_turns_no_retention_on() {
+    run_all(0..1, async |_| {
+        let mut story = Story::new(0).await;
+        let cluster = story.original.clone();
         let retain = async || {
-            cluster.node(0).unwrap().order_once(Order::Retain { seconds: 0 }, b"key").await.unwrap()
+            let order = Order::Retain { seconds: 1_800 };
+            cluster.node(0).unwrap().order_once(order, b"key").await.unwrap();
         };
         retain().await;
-        for server in &cluster.servers {
-            let paths = server.disk.files().into_keys();
-            for path in paths.filter(|it| it.contains(".retained.") && it.ends_with(".0")) {
-                server.disk.mount().remove(&path).unwrap();
-            }
-        }
-        if seed == 1 {
-            order(cluster, Order::RetainAlerts { seconds: 9_000 }).await.unwrap();
-        }
+        story.images = back_up(&cluster, "with-a-period").await;
+        story.restore_in_place().await;
+        first_export(&cluster).await;
         retain().await;
-        story.restore_in_place().await;
-        assert_eq!(periods_s(cluster).await, [0, 9_000 * seed]);
+        assert_eq!(periods_s(&cluster).await, [0, 0]);
+    });
+}
+
+/// The order may come before the restore's first step, and must not be undone by it.
+#[test]
+fn a_period_that_is_ordered_in_a_restores_first_moment_stands() {
+    run_all(0..4, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        order(&cluster, Order::Retain { seconds: 3_600 }).await.unwrap();
+        restart_from(&cluster, &back_up(&cluster, "then").await).await;
+        while order(&cluster, Order::Retain { seconds: 1_200 }).await.is_err() {
+            sleep(seconds(0.001)).await;
+        }
+        assert_eq!(periods_s(&cluster).await, [1_200, 1_200]);
     });
 }
 
 #[test]
-fn a_restore_takes_a_longer_period_that_only_a_node_which_joins_later_knows_of() {
-    run_all(0..1, async |seed| {
-        let cluster = Cluster::found_without_last(seed, 4).await;
-        order(&cluster, Order::Retain { seconds: 1_800 }).await.unwrap();
-        restart_from(&cluster, &back_up_first(&cluster, 3, "then").await).await;
-        assert_eq!(periods_s(&cluster).await, [1_800, 1_800]);
-        let slice = cluster.node(0).unwrap().status().await.unwrap().published;
-        let entry = JournalEntry::Retained(Period { slice, of_fixes: true, seconds: 0 });
-        write_in_journal(&cluster, 3, "control", entry);
-        cluster.start(3).await;
-        assert_eq!(periods_s(&cluster).await, [0, 1_800]);
+fn a_restore_lists_as_lost_what_a_period_that_was_shortened_after_its_backup_has_deleted() {
+    run_all(0..1, async |_| {
+        let (story, then) = restore_after_an_expiry(90_000).await;
+        let now = story.original.node(0).unwrap().status().await.unwrap();
+        assert_eq!(now.fixes_retained_from, then.fixes_retained_from);
+        assert_eq!(now.retained_from, then.retained_from);
+        assert!(!now.lost_files().is_empty());
     });
 }
 
 #[test]
-fn a_restore_with_a_longer_period_lets_go_of_nothing_for_a_period_that_was_shortened() {
-    restore_with_a_longer_period(90_000);
-}
+fn a_restore_misses_nothing_that_its_backups_period_has_expired_and_reads_all_the_rest() {
+    run_all(0..1, async |_| {
+        let (story, then) = restore_after_an_expiry(1_800).await;
+        let (cluster, node) = (&story.original, story.original.node(0).unwrap());
+        let now = node.status().await.unwrap();
+        assert!(now.lost_files().is_empty(), "{:?}", now.lost_files());
+        assert!(now.fixes_retained_from > then.fixes_retained_from);
+        assert!(now.retained_from > then.retained_from);
 
-#[test]
-#[should_panic(expected = "N447")]
-fn open_n447_a_restore_with_a_longer_period_misses_nothing_that_its_backups_period_has_expired() {
-    assert!(!restore_with_a_longer_period(1_800), "N447: expired objects are listed as lost");
-}
+        let from_ms = now.charter.settings.start_of(now.fixes_retained_from);
+        let rows = export(cluster).await.unwrap();
+        let is_retained = |row: &&Row| row.2 >= from_ms;
+        assert!(rows.iter().filter(is_retained).eq(story.all.iter().filter(is_retained)));
+        assert!(rows.iter().any(|row| is_retained(&row)));
 
-/// The backup has this period, and the original lets objects expire after 1,800 s. Says if files are lost.
-fn restore_with_a_longer_period(period_s: u64) -> bool {
-    let has_lost = run_all(0..1, async |_| {
-        let mut story = Story::new(1).await;
-        let original = story.original.clone();
-        order(&original, Order::Retain { seconds: period_s }).await.unwrap();
-        sleep(seconds(10.0)).await;
-        story.images = back_up(&original, "with-a-period").await;
-        let status = async |it: &Cluster| it.node(0).unwrap().status().await.unwrap();
-        let (then, founder) = (status(&original).await, &original.charter().cluster);
-        let listed = story.keys_of(founder).await;
-        if period_s != 1_800 {
-            order(&original, Order::Retain { seconds: 1_800 }).await.unwrap();
+        let expired = node.feed(Some(then.retained_from - 1), seconds(0.0)).await;
+        assert!(matches!(expired, Err(ServiceError::NotFound(_))));
+        let mut after = None;
+        while after < Some(now.published) {
+            after = Some(node.feed(after, seconds(1.0)).await.unwrap().through);
         }
-        for log in ["/0/", "/1/"] {
-            let has_all =
-                |keys: Vec<_>| listed.iter().all(|it| !it.contains(log) || keys.contains(it));
-            assert!(listed.iter().any(|it| it.contains(log)));
-            while has_all(story.keys_of(founder).await) {
-                sleep(seconds(1.0)).await;
-            }
-        }
-        order(&original, Order::Retain { seconds: 0 }).await.unwrap();
-        sleep(seconds(30.0)).await;
-        story.restore_in_place().await;
-        sleep(seconds(120.0)).await;
-        let now = status(&original).await;
-        assert_eq!([now.fixes_retention_s, now.retention_s], [0, 0]);
-        if period_s != 1_800 {
-            assert_eq!(now.fixes_retained_from, then.fixes_retained_from);
-            assert_eq!(now.retained_from, then.retained_from);
-        }
-        !now.lost_files().is_empty()
+        node.groups(Some(now.retained_from - 1)).await.unwrap();
     });
-    has_lost[0]
+}
+
+/// The backup has this period, and the original lets objects expire after 1,800 s. Returns the status
+/// at the backup too.
+async fn restore_after_an_expiry(period_s: u64) -> (Story, ClusterStatus) {
+    let mut story = Story::new(1).await;
+    let original = story.original.clone();
+    order(&original, Order::Retain { seconds: period_s }).await.unwrap();
+    sleep(seconds(10.0)).await;
+    story.images = back_up(&original, "with-a-period").await;
+    let then = original.node(0).unwrap().status().await.unwrap();
+    let founder = &original.charter().cluster;
+    let listed = story.keys_of(founder).await;
+    order(&original, Order::Retain { seconds: 1_800 }).await.unwrap();
+    for log in ["/0/", "/1/"] {
+        let has_all = |keys: Vec<_>| listed.iter().all(|it| !it.contains(log) || keys.contains(it));
+        assert!(listed.iter().any(|it| it.contains(log)));
+        while has_all(story.keys_of(founder).await) {
+            sleep(seconds(1.0)).await;
+        }
+    }
+    order(&original, Order::Retain { seconds: 0 }).await.unwrap();
+    sleep(seconds(30.0)).await;
+    story.restore_in_place().await;
+    assert_eq!(periods_s(&original).await, [0, 0]);
+    sleep(seconds(100.0)).await;
+    (story, then)
 }
 
 /// The original's retention may have been lengthened after the backup.
@@ -1108,6 +1113,82 @@ async fn trust_the_copy(cluster: &Arc<Cluster>) {
     sleep(seconds(5.0)).await;
     order(cluster, Order::TrustDisk).await.unwrap();
     sleep(seconds(60.0)).await;
+}
+
+#[test]
+fn a_last_copy_reports_no_loss_while_it_learns_which_objects_were_rewritten_without_it() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        let (cluster, (others, _)) = (&story.original, rewrite_behind_a_copy(&story).await);
+        story.store.config_mut(|config| config.wait_get_per_call = seconds(0.7));
+        for server in 0..3 {
+            cluster.start(server).await;
+        }
+        sleep(seconds(5.0)).await;
+        order(cluster, Order::TrustDisk).await.unwrap();
+        let node = cluster.node(0).unwrap();
+        let watch = async {
+            for _ in 0..200 {
+                let health = node.health();
+                assert!(health.lost_files.is_empty(), "{:?}", health.lost_files);
+                sleep(seconds(0.1)).await;
+            }
+        };
+        let read = async {
+            loop {
+                match export(cluster).await {
+                    Ok(rows) => return assert_eq!(rows, others),
+                    Err(ServiceError::Rejected(why)) => panic!("{why}"),
+                    Err(_) => sleep(seconds(0.01)).await,
+                }
+            }
+        };
+        tokio::join!(watch, read);
+    });
+}
+
+#[test]
+fn an_erasure_that_a_last_copy_repeats_reaches_the_objects_that_were_uploaded_without_it() {
+    run_all(0..1, async |_| {
+        let (cluster, clients, store) = found(1, 3).await;
+        sleep(seconds(20.0)).await;
+        let vehicle = super::vehicle_of_shard_0(&export(&cluster).await.unwrap());
+        cluster.crash(0);
+        sleep(seconds(300.0)).await;
+        clients.stop().await;
+        cluster.node(1).unwrap().order(Order::Erase { vehicle: vehicle.clone() }).await.unwrap();
+        (1..3).for_each(|server| cluster.crash(server));
+        (1..3).for_each(|server| cluster.servers[server].disk.wipe());
+        trust_the_copy(&cluster).await;
+        erased(&cluster).await;
+        let mut left = files_with(vehicle.as_bytes(), &cluster, &store).await;
+        left.retain(|it| it.starts_with(&cluster.charter().cluster));
+        assert_eq!(left, [""; 0]);
+    });
+}
+
+/// The other team's logs have let history expire since the control log's last copy stopped.
+#[test]
+fn a_last_copy_turns_retention_off_and_tells_from_when_on_history_is_whole() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found_together(seed, 6).await;
+        let _clients = Clients::start(&cluster, seed);
+        order(&cluster, Order::Retain { seconds: 600 }).await.unwrap();
+        sleep(seconds(20.0)).await;
+        cluster.crash(0);
+        sleep(seconds(300.0)).await;
+        let node = cluster.node(4).unwrap();
+        let then = node.status().await.unwrap();
+        assert!(then.fixes_retained_from > then.charter.first_slice + 36);
+        (1..3).for_each(|server| cluster.crash(server));
+        (1..3).for_each(|server| cluster.servers[server].disk.wipe());
+        trust_the_copy(&cluster).await;
+        let now = until_it_says(&cluster, "`convoy admin retain 10min`").await;
+        assert_eq!([now.fixes_retention_s, now.retention_s], [0, 0]);
+        // A shard follows the control log within one filing.
+        assert!(now.fixes_retained_from >= then.fixes_retained_from - 18);
+        node.feed(None, seconds(1.0)).await.unwrap();
+    });
 }
 
 #[test]
