@@ -27,3 +27,4 @@ A reader that gets wrong bytes under the right key still answers 409 by itself, 
 With that typo on all nodes, uploads go to the wrong prefix too, and must be copied over after the correction (L14): `open_l14_…`.
 [An attempt](../experiments/uploads-wait-for-listed-objects.patch) held uploads back while no listed object was found. That test then passed, but a cluster whose bucket had been emptied uploaded no more fixes.
 Its disks would fill, which is worse than a copy by hand. Only a new order could tell the two cases apart.
+L14 has since been fixed, as [going back](../going-back.md#a-typo-in-the-stores-url) tells.

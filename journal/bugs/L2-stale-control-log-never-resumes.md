@@ -1,6 +1,6 @@
 # L2: a stale control log never resumed
 
-State: fixed. With no copy left, it still takes a restore.
+State: fixed, as [going back](../going-back.md) tells. What follows is from before that.
 
 **Found by** a reviewer (a model), by reading. An independent tester (a model) showed it on 0.6.0.
 

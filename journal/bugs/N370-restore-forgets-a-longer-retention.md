@@ -1,6 +1,6 @@
 # N370: a restore deletes history that a later `retain` has said to keep
 
-State: partly fixed
+State: fixed, as [going back](../going-back.md) tells. What follows is from before that.
 
 **Found by** a developer (a model), by reading, and then shown on the real programs.
 

@@ -1,6 +1,6 @@
 # N446: after `trust-disk`, a copy that missed an erasure loses the shard's history in the store, and deletes it
 
-State: fixed, but for a brief false report of a loss
+State: fixed, as [going back](../going-back.md) tells. What follows is from before that.
 
 **Found by** an independent tester (a model). 0.6.0 has it too.
 

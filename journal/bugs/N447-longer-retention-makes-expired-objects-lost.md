@@ -1,6 +1,6 @@
 # N447: a restore that takes a longer retention lists the expired objects as lost
 
-State: open. A fix was built, and undone.
+State: fixed, as [going back](../going-back.md) tells. What follows is from before that.
 
 **Found by** an independent tester (a model). It came with the fix of [N370](N370-restore-forgets-a-longer-retention.md).
 

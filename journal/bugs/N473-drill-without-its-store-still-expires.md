@@ -1,6 +1,6 @@
 # N473: a drill without its store deletes by the backup's period if only shards have objects
 
-State: fixed, if the coordinator holds a log that has objects
+State: fixed, as [going back](../going-back.md) tells. What follows is from before that.
 
 **Found by** an independent tester (a model), in the fix of [N370](N370-restore-forgets-a-longer-retention.md).
 

@@ -1,6 +1,6 @@
 # N484: after `trust-disk`, a repeated erasure ends while later objects still hold the vehicle
 
-State: open. No fix has been built.
+State: fixed, as [going back](../going-back.md) tells. What follows is from before that.
 
 **Found by** an independent tester (a model), who tried the fix of N446. The bug is older than that.
 

@@ -1,6 +1,6 @@
 # N489: a repeated `retain` makes a restore ignore a longer period
 
-State: open. No fix has been built.
+State: fixed, as [going back](../going-back.md) tells. What follows is from before that.
 
 **Found by** an independent tester (a model). It came with N474's fix.
 

@@ -44,7 +44,11 @@ fn open_with(options: &Common, builder: AmazonS3Builder) -> Result<Option<Remote
     let objects = Arc::new(PrefixStore::new(builder.build().context("history_store")?, prefix));
     // `forever` reads what is in the store, and adds nothing to it.
     let after_ms = Some(after_s).filter(|&seconds| seconds > 0).unwrap_or(u64::MAX);
-    Ok(Some(RemoteStore { objects, after_ms: after_ms.min(u32::MAX.into()) as i64 * 1000 }))
+    Ok(Some(RemoteStore {
+        objects,
+        url: url.clone(),
+        after_ms: after_ms.min(u32::MAX.into()) as i64 * 1000,
+    }))
 }
 
 #[cfg(test)]

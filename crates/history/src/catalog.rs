@@ -29,6 +29,9 @@ pub enum Kind {
     Late,
 }
 
+/// No catalog is edited so often.
+const VERSIONS_A_LIFE: u64 = 1 << 32;
+
 /// The level of a segment that was made from an object. It is merged no more.
 pub(crate) const FETCHED_LEVEL: u8 = u8::MAX;
 
@@ -136,6 +139,8 @@ pub enum Edit {
     Lineage(Lineage),
     /// Ends the replay of the journals in a restored log.
     Restored(Lineage, Fork),
+    /// Begins the empty catalog of a log whose every copy was lost, in a [life](Catalog::life) of this number.
+    Anew(u64),
 }
 
 impl Catalog {
@@ -161,6 +166,7 @@ impl Catalog {
                 self.lineage = lineage;
                 self.forks.push(fork);
             }
+            Edit::Anew(life) => self.version = self.version.max(life * VERSIONS_A_LIFE),
         }
         Vec::new()
     }
@@ -168,7 +174,19 @@ impl Catalog {
     /// Whether a file that is not listed now will never be listed by a later version. This holds
     /// however far the catalog is behind, so no copy has to know that it is current in order to delete.
     pub fn has_passed(&self, file_name: &str) -> bool {
-        Self::born(file_name).is_some_and(|born| born <= self.version)
+        Self::is_born_by(file_name, self.version)
+    }
+
+    /// Which beginning of its log a version belongs to. A catalog knows nothing of the files of an
+    /// earlier life, which backups may list, and so never takes them for its own strays.
+    pub fn life(version: u64) -> u64 {
+        version / VERSIONS_A_LIFE
+    }
+
+    /// Whether a file was born in a version's life, and no later than that version.
+    pub(crate) fn is_born_by(file_name: &str, version: u64) -> bool {
+        let born = Self::born(file_name);
+        born.is_some_and(|born| born <= version && Self::life(born) == Self::life(version))
     }
 
     /// The version in a segment's file name. `None` for a stranger's file.

@@ -185,7 +185,7 @@ impl Catalog {
     /// Whether another timeline's object is of a segment that this catalog has listed too.
     pub fn has_shared(&self, uploader: Timeline, file_name: &str) -> bool {
         let fork = self.forks.iter().find(|fork| fork.parent == uploader);
-        fork.zip(Self::born(file_name)).is_some_and(|(fork, born)| born <= fork.version)
+        fork.is_some_and(|fork| Self::is_born_by(file_name, fork.version))
     }
 
     /// The lineage that this catalog has in a new restore, before any journal has been found.

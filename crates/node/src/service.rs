@@ -22,6 +22,7 @@ use crate::control::inputs::{AddInputs, ReadInputs};
 use crate::control::ledgers::{AppendEntries, ReadLedger};
 use crate::control::records::{ChangeRecords, ReadRecords};
 use crate::control::stamps::AskStamp;
+use crate::history::logs::SetHome;
 use crate::history::takeover::{Waivers, take_over};
 use crate::read::paths::ReadPaths;
 use crate::topology::{CONTROL, Standing};
@@ -300,6 +301,7 @@ impl Service for Node {
                 }
                 Ok(())
             }
+            Order::TrustStore => Ok(self.base.ask(CONTROL, &SetHome(None)).await?),
             Order::Init => Ok(init::order(&self.cluster).await?),
             Order::StartEmpty { logs } => Ok(lost_logs::start_empty(&self.cluster, &logs).await?),
             Order::TakeOver { without_lease, accept_loss } => {

@@ -114,13 +114,14 @@ impl Replica {
 
     /// Begins the log anew, with this replica as its only voter, unless it holds an entry. Call it on
     /// one replica, and only if every disk that held the log is lost. Returns whether it has begun.
-    pub fn start_empty(&self) -> bool {
+    /// Its terms are later than `term`.
+    pub fn start_empty(&self, term: u64) -> bool {
         let (caller, now) = (&self.context.caller, Instant::now());
         let mut group = self.group.lock();
         if self.context.store.knowledge(caller.group).last > LogId::default() {
             return false;
         }
-        group.recover(Floor::default(), now);
+        group.recover(Floor { term, ..Floor::default() }, now);
         group.secede(&Membership::default(), [(caller.node, caller.address.clone())].into(), now);
         true
     }

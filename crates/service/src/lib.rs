@@ -184,6 +184,8 @@ pub enum Order {
     Copies { count: usize },
     /// Split or merge shards until there are so many. With no count, the cluster decides.
     Shards { count: Option<usize> },
+    /// Let uploads go to the nodes' `history_store`, although the earlier objects are not there.
+    TrustStore,
 }
 
 /// The header in which `/v1/status` and `/v1/admin` give [`Service::timeline`].

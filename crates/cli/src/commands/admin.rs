@@ -47,9 +47,9 @@ enum Action {
         #[arg(long, required = true)]
         accept_loss: bool,
     },
-    /// Begin anew the shards or event partitions whose every disk has been replaced
+    /// Begin anew the logs whose every disk has been replaced
     StartEmpty {
-        /// Their names, as `convoy status` shows them, such as shard-3
+        /// Their names, as `convoy status` shows them, such as shard-3; or `control` alone
         #[arg(required = true, value_name = "LOG")]
         logs: Vec<String>,
         /// Accept that all they held is lost
@@ -64,6 +64,8 @@ enum Action {
     },
     /// Follow the clocks after a jump or a long stop, and count that time towards retention
     TrustClock,
+    /// Let uploads go to a new history_store, although the earlier objects are gone for good
+    TrustStore,
     /// Change radius_m, group_size, duration_ms, density, crowd_above, rejudge_slices, linger_slices
     /// or warning_slices; or copies, which is 3 or 5
     Set {
@@ -224,6 +226,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             (format!("shards split or merge until there are {goal}"), Order::Shards { count })
         }
         Action::TrustClock => ("the cluster follows its clocks".into(), Order::TrustClock),
+        Action::TrustStore => ("uploads go to the nodes' history_store".into(), Order::TrustStore),
         Action::Retain { period, only } => retain(period, only),
         Action::Erase { vehicle } => {
             let progress = "`convoy status` says while they are still in files";

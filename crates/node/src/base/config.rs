@@ -173,6 +173,8 @@ pub(crate) fn read_gauges(folder: &std::path::Path) -> Gauges {
 #[derive(Clone)]
 pub struct RemoteStore {
     pub objects: Arc<dyn ObjectStore>,
+    /// As the operator has named it, without any credentials.
+    pub url: String,
     /// How long history stays on the nodes' disks first, on the cluster's clock.
     pub after_ms: Millis,
 }

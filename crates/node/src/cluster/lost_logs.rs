@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::ClusterNode;
 use super::founding::greet_at;
 use super::hosting::AskLatestEpoch;
+use super::{ClusterNode, lost_control};
 use crate::base::replicas::require_leading;
 use crate::codec::encode;
 use crate::control::ControlCopy;
@@ -174,9 +174,28 @@ async fn pass_on(node: &ClusterNode, silent: &mut Vec<Address>, given: Instant) 
     answers.iter().any(|it| matches!(it, Ok(true)))
 }
 
-/// One try at giving a stale control log the members' newest topology. No log moves unless most of its
-/// holders know of it, so those must answer. Otherwise its only copies might be told to go.
+/// One try at giving a stale or empty control log the members' newest topology.
 pub async fn recover_topology(node: &ClusterNode, control: &ControlCopy) -> Result<()> {
+    if control.has_started_empty() {
+        lost_control::begin_catalog(node, control).await?;
+    }
+    if let Some((known, has_witness)) = hear_members(node).await? {
+        tracing::warn!(known.version, "the control log takes its members' topology");
+        control.adopt(known, has_witness, xxh3_64(&encode(&node.token()))).await?;
+    }
+    Ok(())
+}
+
+/// The members' newest topology, and whether some shard has kept its majority. No log moves unless most of
+/// its holders know of it, so it is `None` unless those answer. Otherwise its only copies might be told to go.
+pub(super) async fn hear_members(node: &ClusterNode) -> Result<Option<(Topology, bool)>> {
+    let asked = node.view()?.topology.version;
+    let heard = ask_members(node).await?;
+    // A newer topology may have other members.
+    if node.view()?.topology.version == asked { Ok(heard) } else { ask_members(node).await }
+}
+
+async fn ask_members(node: &ClusterNode) -> Result<Option<(Topology, bool)>> {
     let view = node.view()?;
     let mut known = view.topology.clone();
     super::whereabouts::record(node, &mut known);
@@ -200,18 +219,15 @@ pub async fn recover_topology(node: &ClusterNode, control: &ControlCopy) -> Resu
     };
     let has_witness =
         known.shard_placements().take(known.shard_maps.current.shards()).any(is_whole);
-    if node.view()?.topology.version == known.version && known.groups.iter().all(is_heard) {
-        tracing::warn!(known.version, "the control log takes its members' topology");
-        control.adopt(known, has_witness, xxh3_64(&encode(&node.token()))).await?;
-    }
-    Ok(())
+    let is_newest = node.view()?.topology.version == known.version;
+    Ok((is_newest && known.groups.iter().all(is_heard)).then_some((known, has_witness)))
 }
 
 /// Asks a holder whether its copy of a log has no entry, and may have it begin that log.
 #[derive(Serialize, Deserialize)]
 pub struct StartEmpty {
-    group: GroupId,
-    is_trial: bool,
+    pub(super) group: GroupId,
+    pub(super) is_trial: bool,
 }
 
 impl Call for StartEmpty {
@@ -222,7 +238,7 @@ impl Call for StartEmpty {
             return Ok(!node.host.stored_groups().contains(&self.group));
         }
         let replica = node.replica(self.group).ok_or_else(|| unavailable("it is starting"))?;
-        Ok(replica.start_empty())
+        Ok(replica.start_empty(0))
     }
 }
 
@@ -231,6 +247,14 @@ pub async fn start_empty(node: &ClusterNode, names: &[String]) -> Result<()> {
     let topology = &node.view()?.topology;
     if names.is_empty() {
         return Err(rejected("name the logs that are to start empty".into()));
+    }
+    match names {
+        [name] if *name == topology.name(CONTROL) => return lost_control::start_empty(node).await,
+        _ if names.contains(&topology.name(CONTROL)) => {
+            let why = "start the control log alone, and status then names the other logs";
+            return Err(rejected(why.into()));
+        }
+        _ => {}
     }
     let checks = names.iter().map(|name| check_lost(node, topology, name));
     for group in BTreeSet::from_iter(try_join_all(checks).await?) {
@@ -248,9 +272,6 @@ pub async fn start_empty(node: &ClusterNode, names: &[String]) -> Result<()> {
 async fn check_lost(node: &ClusterNode, topology: &Topology, name: &str) -> Result<GroupId> {
     let group = (0..topology.groups.len() as GroupId).find(|group| topology.name(*group) == name);
     let group = group.ok_or_else(|| ServiceError::NotFound(format!("no log is named {name}")))?;
-    if group == CONTROL {
-        return Err(rejected("the control log cannot start empty: restore a backup".into()));
-    }
     let holders = topology.holders(group);
     for (_, at) in &holders {
         match node.call(at, &StartEmpty { group, is_trial: true }, Bytes::new()).await {

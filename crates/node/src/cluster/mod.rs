@@ -20,6 +20,7 @@ pub mod init;
 pub mod invitations;
 pub mod leadership;
 pub mod losses;
+mod lost_control;
 pub mod lost_logs;
 mod patches;
 mod readiness;
@@ -54,6 +55,7 @@ crate::rpc::calls! {
     14 => hosting::AskLatestEpoch,
     15 => lost_logs::FindLeader,
     16 => lost_logs::StartEmpty,
+    17 => lost_control::BeginControl,
     23 => hosting::CountLogs,
     30 => lost_logs::TrustDisk,
     31 => whereabouts::Announce,

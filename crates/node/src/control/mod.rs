@@ -6,6 +6,7 @@ pub mod annex;
 pub mod continuity;
 pub mod episodes;
 pub mod epochs;
+mod home;
 pub mod inputs;
 pub mod ledgers;
 pub mod overtaken;
@@ -42,6 +43,7 @@ use self::alerts::{AlertLog, Keeper, Shelf};
 use self::annex::AnnexCopy;
 use self::continuity::Continuity;
 use self::episodes::Episodes;
+use self::home::Home;
 use self::ledgers::{AppendEntries, Ledgers};
 use self::receipts::{Effect, OrderNumber, Receipts};
 use self::records::{ChangeRecords, Records};
@@ -69,6 +71,8 @@ crate::rpc::calls! {
     116 => epochs::BeginEpoch,
     117 => epochs::ReadEpochs,
     119 => stamps::AskStamp,
+    128 => home::AskHome,
+    129 => home::SetHome,
     130 => suspension::AskDue,
     131 => overtaken::TakeTurn,
     132 => overtaken::AddInTurn,
@@ -196,6 +200,8 @@ pub enum Command {
     },
     /// See `suspension`.
     NoteExpiry(NoteExpiry),
+    /// Records which object store has the history.
+    Home(Option<Home>),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -222,6 +228,8 @@ pub struct State {
     pub epochs: Vec<Epoch>,
     #[serde(skip)]
     suspension: Suspension,
+    #[serde(skip)]
+    home: Option<Home>,
 }
 
 pub struct ControlMachine {
@@ -249,6 +257,12 @@ impl ControlCopy {
     pub async fn propose(&self, command: &Command, payload: &[u8]) -> Result<()> {
         let reply = self.proposer.propose(command, payload).await?;
         Ok(decode::<convoy_service::Result<()>>(&reply)?)
+    }
+
+    /// Whether it has no topology yet, in a cluster that has been founded.
+    pub fn has_started_empty(&self) -> bool {
+        let is_founded = self.machine.node.upgrade().is_some_and(|it| it.known_charter().is_ok());
+        is_founded && self.machine.state.lock().topology.charter.is_none()
     }
 
     /// Commits a changed copy of the topology, unless another change has come first.
@@ -311,12 +325,17 @@ impl State {
         if !reconfigure::agree(&self.topology, &topology, self.first_free_slice()) {
             return Err(ServiceError::Unavailable("that slice has just been begun".into()));
         }
-        if let (None, Some(charter)) = (&self.topology.charter, &topology.charter) {
+        self.begin_slices(&topology);
+        self.topology = topology;
+        Ok(())
+    }
+
+    /// Does nothing unless the `next` topology is this log's first with a charter.
+    fn begin_slices(&mut self, next: &Topology) {
+        if let (None, Some(charter)) = (&self.topology.charter, &next.charter) {
             self.alerts = AlertLog::starting_at(charter.first_slice);
             self.school = School::new(charter.settings, charter.first_slice);
         }
-        self.topology = topology;
-        Ok(())
     }
 
     fn restart_groups(&mut self) {
@@ -427,7 +446,7 @@ async fn change_aside<S: Clone + Send + 'static, T: Send + 'static>(
 fn save(state: &State, head: Bytes) -> Vec<u8> {
     let State { receipts, stamp_ms, continuity, episodes, alerts, .. } = state;
     let of_version_9 = (state, head, receipts, stamp_ms, continuity, episodes, &alerts.losses);
-    let of_version_10 = (&state.epochs, &state.suspension, alerts.gone_before);
+    let of_version_10 = (&state.epochs, &state.suspension, &state.home, alerts.gone_before);
     encode(&(STATE_VERSION, of_version_9, of_version_10))
 }
 
@@ -438,7 +457,7 @@ fn load(saved: &[u8]) -> io::Result<(State, Knowledge, usize)> {
     }
     let (of_version_9, of_version_10) = decode_stored(STATE_VERSION, saved)?;
     let (mut state, head) = State::assemble(of_version_9);
-    (state.epochs, state.suspension, state.alerts.gone_before) = of_version_10;
+    (state.epochs, state.suspension, state.home, state.alerts.gone_before) = of_version_10;
     let (knowledge, parts) = Knowledge::load_head(&head).map_err(io::Error::other)?;
     Ok((state, knowledge, parts))
 }
@@ -481,9 +500,11 @@ impl Machine for ControlMachine {
                 Command::RestartGroups => state.restart_groups(),
                 Command::OldAdopt { topology, has_witness } => state.adopt(topology, has_witness),
                 Command::Adopt { topology, has_witness, epoch } => {
+                    state.begin_slices(&topology);
                     state.adopt(topology, has_witness);
                     state.begin_epoch(epoch, EpochCause::StaleCopy);
                 }
+                Command::Home(home) => state.home = home,
                 Command::NoteExpiry(note) => state.note_expiry(note),
                 Command::Epoch { id, cause } => state.begin_epoch(id, cause),
                 Command::EndDoubt => state.end_doubt(),

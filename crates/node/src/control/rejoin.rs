@@ -20,6 +20,9 @@ pub const WAITING: &str =
 impl ControlCopy {
     /// Whether members may know a newer topology than this leader does.
     pub fn may_be_stale(&self) -> bool {
+        if self.has_started_empty() {
+            return true;
+        }
         let (replica, state) = (self.replica.state(), self.machine.state.lock());
         let placement = state.topology.groups.get(CONTROL as usize);
         placement.is_some_and(|it| it.is_minority(replica.voters.len()))

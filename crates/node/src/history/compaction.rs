@@ -281,7 +281,8 @@ impl Compactor<'_> {
             | Edit::Erase(_)
             | Edit::Erased
             | Edit::Lineage(_)
-            | Edit::Restored(..) => {
+            | Edit::Restored(..)
+            | Edit::Anew(_) => {
                 return Ok(());
             }
         };

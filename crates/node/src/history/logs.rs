@@ -1,8 +1,10 @@
 //! What history needs to know of each kind of log.
 
+use std::collections::BTreeSet;
+
 use async_trait::async_trait;
 use convoy_core::{Millis, Settings, Slice};
-use convoy_history::{Erasure, Kind, Span};
+use convoy_history::{Erasure, Kind, Span, Timeline};
 use convoy_replica::Machine;
 use convoy_service::EpochCause;
 use serde::{Deserialize, Serialize};
@@ -82,3 +84,18 @@ pub struct BeginEpoch {
     pub id: u64,
     pub cause: EpochCause,
 }
+
+/// Where a cluster's objects are, as its control log records it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Home {
+    pub url: String,
+    /// Those that have uploaded.
+    pub timelines: BTreeSet<Timeline>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AskHome;
+
+/// After `None`, the next node to upload names the store.
+#[derive(Serialize, Deserialize)]
+pub struct SetHome(pub Option<Home>);

@@ -11,6 +11,7 @@
 mod bucket;
 pub mod compaction;
 pub mod folder;
+mod home;
 mod inherit;
 pub mod journal;
 pub mod lease;
@@ -29,7 +30,7 @@ pub mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -87,6 +88,8 @@ pub struct HistoryNode {
     merging: tokio::sync::Mutex<()>,
     /// The turn to use a slow link to the object store.
     uploading: tokio::sync::Mutex<()>,
+    /// Whether this node's store has been found to be the cluster's.
+    is_at_home: AtomicBool,
     /// Each log's turn to name files, which passes from one copy to the next.
     naming: Mutex<BTreeMap<GroupId, Arc<tokio::sync::Mutex<()>>>>,
     /// What the files that are being written have yet to take of the disk.
@@ -345,6 +348,7 @@ impl HistoryNode {
             paced_until: Default::default(),
             merging: Default::default(),
             uploading: Default::default(),
+            is_at_home: Default::default(),
             naming: Default::default(),
             claimed_bytes: Default::default(),
             log_refused: Default::default(),

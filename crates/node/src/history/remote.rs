@@ -25,6 +25,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use super::HistoryNode;
 use super::bucket::{Uplink, ask, require};
 use super::folder::pieces;
+use super::home::require_home;
 use super::journal::Stored;
 use super::lineage::Heir;
 use super::machine::commit;
@@ -280,6 +281,7 @@ async fn upload_next(
         old.find(|it| !state.is_lost(it) && !state.damaged.contains(&it.file_name())).cloned()
     };
     let Some(local) = due else { return Ok(false) };
+    require_home(node, store).await?;
     let segment = Segment { remote: Some(node.view()?.cluster), ..local };
     let (objects, path) = locate(node, history.group, &segment)?;
     let name = segment.file_name();

@@ -1,5 +1,6 @@
 //! History that is adopted, merged, copied, uploaded and erased, at a pace that a short run can show.
 
+mod going_back;
 mod journals;
 mod kept;
 mod lost;
@@ -36,11 +37,30 @@ type Store = Arc<ThrottledStore<InMemory>>;
 
 const EAGER: HistoryLimits = HistoryLimits { adopt_files: 1, first_fan_in: 2, fan_in: 2 };
 
-/// Odd seeds move history to the store once it is five minutes old, which is 60 s of the simulation.
-async fn found(seed: u64, machines: usize) -> (Arc<Cluster>, Clients, Store) {
+/// Five minutes, which is 60 s of the simulation.
+const LOCAL_MS: Millis = 300_000;
+
+/// The store that a cluster is founded with.
+fn remote(store: &Store) -> RemoteStore {
+    RemoteStore { objects: store.clone(), url: "s3://fleet/history".into(), after_ms: LOCAL_MS }
+}
+
+/// An empty place, as a typo gives.
+fn wrong_remote() -> RemoteStore {
+    let (objects, url) = (Arc::new(InMemory::new()), "s3://fleet/histroy".into());
+    RemoteStore { objects, url, after_ms: LOCAL_MS }
+}
+
+/// Odd seeds move history to the store.
+async fn found_quiet(seed: u64, machines: usize) -> (Arc<Cluster>, Store) {
     let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
-    let remote = (seed % 2 == 1).then(|| RemoteStore { objects: store.clone(), after_ms: 300_000 });
-    let cluster = Cluster::found_with_history(seed, machines, EAGER, remote).await;
+    let remote = (seed % 2 == 1).then(|| remote(&store));
+    (Cluster::found_with_history(seed, machines, EAGER, remote).await, store)
+}
+
+/// Likewise, with traffic.
+async fn found(seed: u64, machines: usize) -> (Arc<Cluster>, Clients, Store) {
+    let (cluster, store) = found_quiet(seed, machines).await;
     let clients = Clients::start(&cluster, seed);
     (cluster, clients, store)
 }

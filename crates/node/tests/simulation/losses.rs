@@ -39,6 +39,11 @@ pub async fn back_up(cluster: &Cluster, name: &str) -> Vec<DiskImage> {
 pub async fn back_up_first(cluster: &Cluster, servers: usize, name: &str) -> Vec<DiskImage> {
     cluster.heal().await;
     cluster.node(0).unwrap().order(Order::Backup { name: name.into() }).await.unwrap();
+    images_of(cluster, servers, name)
+}
+
+/// Of a backup that has been taken.
+pub fn images_of(cluster: &Cluster, servers: usize, name: &str) -> Vec<DiskImage> {
     let restore = |server: &crate::cluster::Server| {
         let spare = convoy_replica::sim::SimDisk::new(0);
         spare.roll_back(&server.disk.image());

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use convoy_core::time::TIME_END_MS;
 use convoy_core::{Event, Fix, FixBatch, GroupChange, GroupId, Point, Roster, Slice, SliceEvents};
 use convoy_service::wire::Losses;
-use convoy_service::{Order, Service, ServiceError};
+use convoy_service::{ClusterStatus, Order, Service, ServiceError};
 use futures::TryStreamExt;
 use tokio::time::{Instant, sleep};
 
@@ -451,18 +451,46 @@ fn open_w4_a_convoy_that_a_loss_has_not_touched_keeps_its_id() {
     assert!(IS_KEPT.load(Relaxed), "W4: it has a new ID");
 }
 
+fn start_control() -> Order {
+    Order::StartEmpty { logs: vec!["control".into()] }
+}
+
+/// The control log's holders are the seeds too, and share their other logs with no other node.
 #[test]
-#[should_panic(expected = "L2")]
-fn open_l2_the_shards_can_go_on_without_any_copy_of_the_control_log() {
-    static GOES_ON: AtomicBool = AtomicBool::new(false);
+fn the_shards_go_on_with_their_fixes_without_any_copy_of_the_control_log() {
+    run_all(4..8, async |seed| {
+        let (cluster, clients, spared) = two_teams(seed).await;
+        let (node, before) = (cluster.node(4).unwrap(), saved_by_shard(&cluster).await);
+        let lost_at = replace_disks(&cluster, &[0, 1, 2]).await;
+        node.order(start_control()).await.unwrap();
+        let is_named = |it: &ClusterStatus| it.problems.concat().contains("start-empty");
+        let mut logs = cluster.until("it names the lost logs", is_named).await.replicas;
+        logs.retain(|log| log.name != "control" && !spared.contains(&log.name));
+        sleep(seconds(5.0)).await;
+        let logs = logs.into_iter().map(|log| log.name).collect();
+        node.order(Order::StartEmpty { logs }).await.unwrap();
+        cluster.until("there are three copies", Cluster::is_redundant).await;
+        sleep(seconds(60.0)).await;
+        cluster.heal().await;
+        assert!(saves(&cluster, 0).await);
+        for (shard, after) in saved_by_shard(&cluster).await.into_iter().enumerate() {
+            let is_spared = spared.contains(&format!("shard-{shard}"));
+            assert!(after > if is_spared { before[shard] } else { 0 });
+        }
+        check_feed(&cluster, clients, lost_at).await;
+    });
+}
+
+#[test]
+fn the_control_log_does_not_start_empty_while_a_copy_may_be_left() {
     run_all(0..1, async |seed| {
         let cluster = Cluster::found_together(seed, 6).await;
-        let logs = vec![cluster.heal().await.replicas.remove(0).name];
-        replace_disks(&cluster, &[0, 1, 2]).await;
-        GOES_ON.store(
-            cluster.node(4).unwrap().order(Order::StartEmpty { logs }).await.is_ok(),
-            Relaxed,
-        );
+        let node = cluster.node(4).unwrap();
+        let refusal = async || node.order(start_control()).await.unwrap_err().to_string();
+        assert!(refusal().await.contains("has a copy"));
+        replace_disks(&cluster, &[0, 1]).await;
+        assert!(refusal().await.contains("machine2:1 has a copy"));
+        cluster.crash(2);
+        assert!(refusal().await.contains("machine2:1 may have a copy"));
     });
-    assert!(GOES_ON.load(Relaxed), "L2: only a restore helps");
 }

@@ -69,14 +69,14 @@ fn only_a_copy_without_entries_starts_empty() {
     each_seed(async |seed| {
         let cluster = Cluster::found(seed, 3, 3).await;
         cluster.assert_whole(&[0, 1, 2]).await;
-        assert!(!cluster.replica(0).start_empty());
+        assert!(!cluster.replica(0).start_empty(0));
         (0..3).for_each(|node| cluster.crash(node));
         cluster.history.commands.lock().clear();
         for node in 0..3 {
             cluster.replace_disk(node).await;
         }
         cluster.assert_leaderless().await;
-        assert!(cluster.replica(1).start_empty());
+        assert!(cluster.replica(1).start_empty(0));
         cluster.reconfigure(&[0, 1, 2]).await;
         cluster.write(70).await;
         cluster.restart(1).await;

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A longer retention that is ordered after a restore, before any `take-over`, is forgotten by the next restore on those machines.
 
-Promise (backup.md): "The restore takes the longest period of retention that its backup has or its journals show since".
+Promise (backup.md): a restore keeps everything until `retain` is given again.
 Steps: `retain 1h`. Save a fix, and back up. Restore. `retain forever`. Restore again, and wait 75 minutes.
 The period is 72 s of real time, so that it outlasts the 20 s for which the backup may be tried.
 

@@ -1,7 +1,7 @@
 //! Files that are damaged, lost, or only fail to be read.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use convoy_core::time::TIME_END_MS;
 use convoy_node::RemoteStore;
@@ -124,8 +124,7 @@ fn a_leader_with_the_wrong_store_loses_no_object_and_ends_no_erasure() {
             cluster.stop(odd).await;
             cluster.start(odd).await;
         };
-        restart_with(Some(RemoteStore { objects: Arc::new(InMemory::new()), after_ms: 300_000 }))
-            .await;
+        restart_with(Some(super::wrong_remote())).await;
         let address = Some(&cluster.servers[odd].address);
         cluster.until("it leads", |status| status.replicas[1].leader.as_ref() == address).await;
         sleep(seconds(10.0)).await;
@@ -234,7 +233,7 @@ async fn restore_later(is_store_wrong: bool) -> (Arc<Cluster>, ClusterStatus) {
     let images = back_up(&cluster, "then").await;
     let then = cluster.heal().await;
     if is_store_wrong {
-        let wrong = RemoteStore { objects: Arc::new(InMemory::new()), after_ms: 300_000 };
+        let wrong = super::wrong_remote();
         for server in 0..3 {
             cluster.crash(server);
             *cluster.servers[server].other_store.lock() = Some(wrong.clone());
@@ -272,28 +271,59 @@ fn a_restore_with_the_wrong_store_deletes_nothing_more() {
     });
 }
 
+async fn restart_all_with(cluster: &Cluster, store: Option<RemoteStore>) {
+    for server in 0..3 {
+        *cluster.servers[server].other_store.lock() = store.clone();
+        cluster.stop(server).await;
+        cluster.start(server).await;
+    }
+}
+
+async fn remote_bytes(cluster: &Cluster) -> u64 {
+    super::sum(&cluster.node(0).unwrap().status().await.unwrap(), |it| it.remote_bytes)
+}
+
 #[test]
-#[should_panic(expected = "L14")]
-fn open_l14_no_file_is_lost_once_a_typo_on_all_nodes_is_corrected() {
-    static IS_WHOLE: AtomicBool = AtomicBool::new(false);
+fn no_file_is_lost_once_a_typo_on_all_nodes_is_corrected() {
     run_all(0..1, async |_| {
         let (cluster, _clients, _) = found(1, 3).await;
-        let wrong = RemoteStore { objects: Arc::new(InMemory::new()), after_ms: 300_000 };
-        for store in [Some(wrong), None] {
-            sleep(seconds(150.0)).await;
-            for server in 0..3 {
-                *cluster.servers[server].other_store.lock() = store.clone();
-                cluster.stop(server).await;
-                cluster.start(server).await;
-            }
-        }
+        sleep(seconds(150.0)).await;
+        restart_all_with(&cluster, Some(super::wrong_remote())).await;
+        sleep(seconds(150.0)).await;
+        let (status, before) =
+            (cluster.node(0).unwrap().status().await, remote_bytes(&cluster).await);
+        let problems = status.unwrap().problems.concat();
+        assert!(problems.contains("is in s3://fleet/history, and none of it"), "{problems}");
+        restart_all_with(&cluster, None).await;
         sleep(seconds(45.0)).await;
-        IS_WHOLE.store(
-            cluster.node(0).unwrap().status().await.unwrap().lost_files().is_empty(),
-            Relaxed,
-        );
+        assert!(cluster.heal().await.lost_files().is_empty());
+        assert!(remote_bytes(&cluster).await > before);
     });
-    assert!(IS_WHOLE.load(Relaxed), "L14: files have been left under the wrong prefix");
+}
+
+/// The first has been emptied, the second moved with its objects, and the third given up.
+#[test]
+fn uploads_go_on_to_a_store_that_is_the_same_or_has_the_objects_or_is_trusted() {
+    run_all(0..3, async |case| {
+        let (cluster, _clients, store) = found(1, 3).await;
+        sleep(seconds(150.0)).await;
+        let (same, wrong) = (super::remote(&store), super::wrong_remote());
+        let next = match case {
+            0 => RemoteStore { url: same.url, ..wrong },
+            1 => RemoteStore { url: wrong.url, ..same },
+            _ => wrong,
+        };
+        restart_all_with(&cluster, Some(next)).await;
+        sleep(seconds(10.0)).await;
+        let before = remote_bytes(&cluster).await;
+        if case == 2 {
+            sleep(seconds(60.0)).await;
+            assert_eq!(remote_bytes(&cluster).await, before);
+            cluster.node(0).unwrap().order(Order::TrustStore).await.unwrap();
+        }
+        sleep(seconds(60.0)).await;
+        assert!(remote_bytes(&cluster).await > before);
+    });
 }
 
 #[test]
@@ -314,7 +344,7 @@ fn a_node_that_restarts_with_the_wrong_store_is_never_whole() {
     run_all(0..1, async |_| {
         let (cluster, _clients, _) = found(1, 3).await;
         sleep(seconds(150.0)).await;
-        let wrong = RemoteStore { objects: Arc::new(InMemory::new()), after_ms: 300_000 };
+        let wrong = super::wrong_remote();
         *cluster.servers[1].other_store.lock() = Some(wrong);
         cluster.stop(1).await;
         cluster.start(1).await;
@@ -332,7 +362,7 @@ fn an_upload_that_waits_for_a_node_with_the_wrong_store_is_a_warning() {
         let (cluster, _clients, store) = found(0, 3).await;
         let restart_with = async |server: usize, objects| {
             *cluster.servers[server].other_store.lock() =
-                Some(RemoteStore { objects, after_ms: 300_000 });
+                Some(RemoteStore { objects, ..super::wrong_remote() });
             cluster.stop(server).await;
             cluster.start(server).await;
         };
@@ -361,7 +391,7 @@ fn a_store_is_turned_on_node_by_node() {
         for server in 0..3 {
             let status = cluster.until("it is whole", is_whole).await;
             assert_eq!(sum(&status, |it| it.remote_bytes), 0);
-            let remote = RemoteStore { objects: store.clone(), after_ms: 300_000 };
+            let remote = RemoteStore { objects: store.clone(), ..super::wrong_remote() };
             *cluster.servers[server].other_store.lock() = Some(remote);
             cluster.stop(server).await;
             cluster.start(server).await;
@@ -470,4 +500,42 @@ async fn with_history_and_a_spare(seed: u64) -> (Arc<Cluster>, String, Vec<usize
     let holders = Vec::from_iter((0..4).filter(|&server| !merged(&cluster, server).is_empty()));
     let path = merged(&cluster, holders[0]).remove(0);
     (cluster, path, holders)
+}
+
+#[test]
+fn a_control_log_that_starts_empty_deletes_no_object_of_its_lost_copies() {
+    run_all(0..1, async |_| {
+        let (cluster, _clients, store) = found(1, 6).await;
+        sleep(seconds(150.0)).await;
+        let folder = format!("{}/0", cluster.charter().cluster).into();
+        let keys = async || -> Vec<_> {
+            store.list(Some(&folder)).map_ok(|it| it.location).try_collect().await.unwrap()
+        };
+        let holders = cluster.heal().await.replicas.remove(0).wanted;
+        let (lost, left): (Vec<_>, Vec<_>) =
+            (0..6).partition(|it| holders.contains(&cluster.servers[*it].address));
+        lost.iter().for_each(|server| cluster.crash(*server));
+        let before = keys().await;
+        assert!(!before.is_empty());
+        for server in lost {
+            cluster.servers[server].disk.wipe();
+            cluster.start(server).await;
+        }
+        sleep(seconds(10.0)).await;
+        let node = cluster.node(left[0]).unwrap();
+        node.order(Order::StartEmpty { logs: vec!["control".into()] }).await.unwrap();
+        sleep(seconds(20.0)).await;
+        let mut logs = node.status().await.unwrap().replicas;
+        logs.retain(|log| log.leader.is_none());
+        if !logs.is_empty() {
+            let logs = logs.into_iter().map(|log| log.name).collect();
+            node.order(Order::StartEmpty { logs }).await.unwrap();
+        }
+        // A sweep comes at each restart, once exports have had time to say what they hold.
+        sleep(seconds(200.0)).await;
+        restart_all_with(&cluster, None).await;
+        sleep(seconds(60.0)).await;
+        let after = keys().await;
+        assert!(after.len() > before.len() && before.iter().all(|key| after.contains(key)));
+    });
 }

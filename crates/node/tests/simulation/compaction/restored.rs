@@ -16,7 +16,7 @@ use object_store::throttle::ThrottledStore;
 use object_store::{ObjectMeta, ObjectStore};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{EAGER, Row, Store, export, files_with, found, sum};
+use super::{EAGER, Row, Store, export, files_with, found, remote, sum};
 use crate::cluster::{Cluster, SHARDS};
 use crate::losses::{back_up, back_up_first, restart_from};
 use crate::recall::{issue, revoke, tokens};
@@ -80,7 +80,7 @@ impl Story {
     /// Restores onto new machines, on a network of their own.
     async fn restore_elsewhere(&self, seed: u64, has_store: bool) -> Arc<Cluster> {
         let cluster = Cluster::unfounded(seed, 3);
-        let store = RemoteStore { objects: self.store.clone(), after_ms: 300_000 };
+        let store = remote(&self.store);
         for (server, image) in cluster.servers.iter().zip(&self.images) {
             server.clock_error_ms.store(self.began.elapsed().as_millis() as i64, Relaxed);
             server.kernel.is_synchronized.store(true, Relaxed);
@@ -98,7 +98,7 @@ impl Story {
     async fn set_store(&self, cluster: &Arc<Cluster>) {
         for (index, server) in cluster.servers.iter().enumerate() {
             cluster.stop(index).await;
-            let store = RemoteStore { objects: self.store.clone(), after_ms: 300_000 };
+            let store = remote(&self.store);
             *server.other_store.lock() = Some(store);
             cluster.start(index).await;
         }
@@ -119,7 +119,7 @@ impl Story {
 }
 
 /// Puts a backup's `data/` on a disk, and leaves its journal as it is. Returns that one's files.
-fn replace_data(cluster: &Cluster, server: usize, image: &DiskImage) -> Vec<String> {
+pub(super) fn replace_data(cluster: &Cluster, server: usize, image: &DiskImage) -> Vec<String> {
     let disk = &cluster.servers[server].disk;
     let journal =
         || Vec::from_iter(disk.files().into_keys().filter(|it| it.starts_with("journal/")));
@@ -255,7 +255,7 @@ fn a_backup_outlasts_the_loss_of_its_cluster_before_an_erasures_objects_are_uplo
         let follower = (super::shard_leader(original).await + 1) % 3;
         let restart_with = async |objects: Arc<dyn ObjectStore>| {
             original.stop(follower).await;
-            let store = RemoteStore { objects, after_ms: 300_000 };
+            let store = RemoteStore { objects, ..remote(&story.store) };
             *original.servers[follower].other_store.lock() = Some(store);
             original.start(follower).await;
         };
@@ -682,7 +682,7 @@ fn nothing_expires_in_a_drill_without_its_store_if_only_shards_have_objects() {
     run_all(0..1, async |seed| {
         let (began, store) =
             (Instant::now(), Store::new(ThrottledStore::new(InMemory::new(), Default::default())));
-        let remote = RemoteStore { objects: store.clone(), after_ms: 1_200_000 };
+        let remote = RemoteStore { after_ms: 1_200_000, ..remote(&store) };
         let original = Cluster::found_with_history(seed, 3, EAGER, Some(remote)).await;
         order(&original, Order::RetainFixes { seconds: 3_600 }).await.unwrap();
         order(&original, Order::RetainAlerts { seconds: 600 }).await.unwrap();
@@ -1174,19 +1174,18 @@ fn a_last_copy_turns_retention_off_and_tells_from_when_on_history_is_whole() {
         let cluster = Cluster::found_together(seed, 6).await;
         let _clients = Clients::start(&cluster, seed);
         order(&cluster, Order::Retain { seconds: 600 }).await.unwrap();
-        sleep(seconds(20.0)).await;
-        cluster.crash(0);
-        sleep(seconds(300.0)).await;
+        sleep(seconds(180.0)).await;
         let node = cluster.node(4).unwrap();
-        let then = node.status().await.unwrap();
-        assert!(then.fixes_retained_from > then.charter.first_slice + 36);
+        let known = node.status().await.unwrap().fixes_retained_from;
+        cluster.crash(0);
+        // A little longer, and its copies would be made again elsewhere.
+        sleep(seconds(55.0)).await;
         (1..3).for_each(|server| cluster.crash(server));
         (1..3).for_each(|server| cluster.servers[server].disk.wipe());
         trust_the_copy(&cluster).await;
         let now = until_it_says(&cluster, "`convoy admin retain 10min`").await;
         assert_eq!([now.fixes_retention_s, now.retention_s], [0, 0]);
-        // A shard follows the control log within one filing.
-        assert!(now.fixes_retained_from >= then.fixes_retained_from - 18);
+        assert!(now.fixes_retained_from > known);
         node.feed(None, seconds(1.0)).await.unwrap();
     });
 }

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """A longer retention that is ordered on a restore before it has caught up is forgotten by a restore of a later backup.
 
-Promise (backup.md): "The restore takes the longest period of retention that its backup has or its journals show since, those of
-earlier drills on its machines too".
+Promise (backup.md): a restore keeps everything until `retain` is given again.
 Steps: `retain 2h`. Back up on Monday and on Tuesday. Restore Monday's. Status asks for `trust-clock`, which would delete, so
 order `retain forever` first. Then restore Tuesday's.
 

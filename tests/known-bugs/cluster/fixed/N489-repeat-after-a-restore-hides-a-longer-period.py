@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The repeat of an order from before the backup, which is to change nothing, makes a restore ignore a longer period.
 
-Promise (backup.md): "The restore takes the longest period of retention that its backup has or its journals show since".
+Promise (backup.md): a restore keeps everything until `retain` is given again.
 Steps: `retain 1h` with an Idempotency-Key. Back up. `retain forever`. Restore on a new machine while the store is down. The first
 order is repeated with its key. The store comes back.
 
