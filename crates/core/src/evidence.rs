@@ -59,6 +59,8 @@ pub struct Ask {
     pub with_speeds: bool,
     /// Whether [`Evidence::erased_ms`] is wanted.
     pub with_alarms: bool,
+    /// Whether the gateways are to say which of the vehicles they have lately refused.
+    pub with_refused: bool,
     /// Of whom to take a [`Census`].
     pub sample: Option<Sample>,
 }
@@ -76,13 +78,6 @@ pub struct Census {
     pub fleet: u32,
     /// Those of the sample whose fixes are all in one place.
     pub standing: BTreeMap<Vehicle, Point>,
-}
-
-/// Enough of a track's end to tell where its vehicle was left: two minutes, and two fixes at least.
-pub fn resting_part<T>(track: &[T], time_ms: impl Fn(&T) -> Millis) -> &[T] {
-    let last_ms = track.last().map_or(0, &time_ms);
-    let first = track.partition_point(|it| last_ms - time_ms(it) > 120_000);
-    &track[first.min(track.len().saturating_sub(2))..]
 }
 
 pub fn stands_at(track: &[Fix], place: Point) -> bool {
@@ -176,11 +171,9 @@ pub struct Evidence {
     pub census: Census,
     /// Whether any fix was saved between the close before and this slice's.
     pub has_saved: bool,
-    /// The vehicles asked for whose shards saved none in that time.
+    /// The vehicles asked for whose shards saved none in that time. If that is asked, also those that a
+    /// gateway has refused within `gap_ms_max` of the close, or since.
     pub unreached: BTreeSet<Vehicle>,
-    /// The vehicles asked for whose fixes may be in a file that every copy has lost, and until when
-    /// it received them.
-    pub lost_ms: BTreeMap<Vehicle, Millis>,
     /// If alarms are asked for, the vehicles that have been erased, and when. An erasure that a restore
     /// has repeated is told only in some slices.
     pub erased_ms: BTreeMap<Vehicle, Millis>,
@@ -235,7 +228,6 @@ impl Evidence {
         self.tracks.append(&mut other.tracks);
         self.rests.append(&mut other.rests);
         self.last_late.append(&mut other.last_late);
-        self.lost_ms.append(&mut other.lost_ms);
         for (vehicle, ms) in other.erased_ms {
             self.erased_ms.entry(vehicle).and_modify(|it| *it = ms.max(*it)).or_insert(ms);
         }

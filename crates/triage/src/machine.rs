@@ -6,7 +6,7 @@ use std::sync::Arc;
 use convoy_core::evidence::{Ask, Evidence, Tracks};
 use convoy_core::{
     Ending, Event, Group, GroupChange, GroupEvent, GroupId, Kind, Millis, Point, Roster, Settings,
-    Slice, SliceEvents, Vehicle,
+    Slice, SliceEvents, Vehicle, rest,
 };
 
 use crate::case::{Alert, Case};
@@ -77,7 +77,6 @@ enum Stage {
     Surroundings(Vec<(GroupId, Look)>, Vec<(IncidentId, Point)>),
     Approaches,
     Inquiry(Inquiry),
-    LastFixes,
     Speeds,
 }
 
@@ -307,12 +306,18 @@ impl Machine {
         vehicles.extend(round.patrol.vehicles.keys().chain(&round.patrol.released).cloned());
         vehicles.extend(round.patrol.leaving.iter().cloned());
         ask.vehicles = vehicles.into_iter().collect();
+        ask.with_refused = intake == Intake::Refusing;
         ask.with_alarms = !state.guards.is_empty() || !round.patrol.vehicles.is_empty();
         // A watched vehicle that reported at the last slice's end was not remembered, so its
         // fixes from then must be in this evidence, however long a slice is.
         if !round.patrol.vehicles.is_empty() || !round.patrol.leaving.is_empty() {
             ask.times_ms.start =
                 ask.times_ms.start.min(settings.start_of(slice) - WATCHED_BEFORE_MS);
+        }
+        ask.sleepers = state.sleepers(&round);
+        if !ask.sleepers.is_empty() {
+            // No fix may lie between a rest and the tracks.
+            ask.times_ms.start = ask.times_ms.start.min(rest::silent_at_ms(&settings, slice));
         }
         if let Some(from_ms) = state.head.unwatched_from_ms.take() {
             ask.times_ms.start =
@@ -350,25 +355,12 @@ impl Turn {
         self.round.alarms = alarms;
     }
 
-    /// Whether the slice's alerts had better go without the answer than wait long for it.
-    pub fn is_dispensable(&self) -> bool {
-        matches!(self.stage, Stage::Inquiry(Inquiry::Sleepers))
-    }
-
     /// Whether a later slice asks again if this question is given up.
     pub fn can_be_put_off(&self) -> bool {
-        matches!(self.stage, Stage::Inquiry(_) | Stage::LastFixes) && !self.is_dispensable()
-    }
-
-    /// The part of a question from an instant on, if that is of use when the whole is given up.
-    pub fn part_from(&self, from_ms: Millis) -> Option<Ask> {
-        let times_ms = from_ms.max(self.ask.times_ms.start)..self.ask.times_ms.end;
-        (matches!(self.stage, Stage::LastFixes) && !times_ms.is_empty())
-            .then(|| Ask { times_ms, ..self.ask.clone() })
+        matches!(self.stage, Stage::Inquiry(_))
     }
 
     pub fn answer(mut self: Box<Self>, evidence: Evidence, earlier: Earlier) -> Step {
-        let is_put_off = evidence.is_given_up && self.can_be_put_off();
         let Self { state, round, stage, ask } = &mut *self;
         (*stage, *ask) = match std::mem::replace(stage, Stage::Speeds) {
             Stage::Tracks(stands) => {
@@ -404,7 +396,7 @@ impl Turn {
                 }
                 (Stage::Approaches, first_day::ask_for_approaches(round))
             }
-            Stage::Inquiry(_) if is_put_off => state.inquire(round),
+            Stage::Inquiry(_) if evidence.is_given_up => state.inquire(round),
             Stage::Approaches => {
                 state.weigh_approaches(round, &evidence.tracks);
                 state.inquire(round)
@@ -412,10 +404,6 @@ impl Turn {
             Stage::Inquiry(inquiry) => {
                 state.take_answer(round, inquiry, ask, &evidence);
                 state.inquire(round)
-            }
-            Stage::LastFixes => {
-                state.take_last_fixes(ask, &evidence);
-                (Stage::Speeds, state.ask_for_speeds(round))
             }
             Stage::Speeds => {
                 state.raise_silences(round, &evidence.tracks);
@@ -534,7 +522,7 @@ impl State {
     fn inquire(&self, round: &mut Round) -> (Stage, Ask) {
         match round.patrol.inquiries.pop() {
             Some((inquiry, ask)) => (Stage::Inquiry(inquiry), ask),
-            None => (Stage::LastFixes, self.ask_for_last_fixes(round)),
+            None => (Stage::Speeds, self.ask_for_speeds(round)),
         }
     }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::case::Alert;
 use crate::guard::Guard;
 use crate::guard::calls::{Calls, Standing};
-use crate::guard::stored::FirstGuard;
+use crate::guard::stored::{FirstGuard, SecondGuard};
 use crate::guard::tenures::Tenure;
 use crate::guard::watch_spans::WatchSpan;
 use crate::ledger::legacy::AlarmLog;
@@ -157,13 +157,15 @@ pub struct Changes {
     standing: Rows<Slice, Standing>,
     /// Release 0.6.0 saved none.
     alarm_logs: Rows<Vehicle, AlarmLog>,
-    guards: Rows<Vehicle, Guard>,
+    /// Only release 0.6.1 saved any.
+    second_guards: Rows<Vehicle, SecondGuard>,
     former_tenants: Rows<GroupId, BTreeSet<String>>,
     tenures: Rows<Vehicle, Vec<Tenure>>,
     planned_tags: Rows<String, ()>,
     /// Release 0.6.0 saved none, so its own is the head's.
     former_slice: Option<Option<Slice>>,
     watch_spans: Option<Rows<Vehicle, WatchSpan>>,
+    guards: Rows<Vehicle, Guard>,
 }
 
 impl State {
@@ -179,6 +181,7 @@ impl State {
             stands: self.stands.save(is_whole),
             watches: self.watches.save(is_whole),
             first_guards: Vec::new(),
+            second_guards: Vec::new(),
             guards: self.guards.save(is_whole),
             places: self.places.save(is_whole),
             calls: self.calls.save(is_whole),
@@ -199,6 +202,7 @@ impl State {
             standing,
             alarm_logs,
             first_guards,
+            second_guards,
             former_tenants,
             former_slice,
             tenures,
@@ -215,8 +219,11 @@ impl State {
         self.planned_tags.load(planned_tags);
         self.stands.load(stands);
         self.watches.load(watches);
-        let first = first_guards.into_iter();
-        self.guards.load(first.map(|(id, it)| (id, it.map(Guard::from))).chain(guards).collect());
+        self.guards
+            .load(first_guards.into_iter().map(|(id, it)| (id, it.map(Guard::from))).collect());
+        self.guards
+            .load(second_guards.into_iter().map(|(id, it)| (id, it.map(Guard::from))).collect());
+        self.guards.load(guards);
         self.places.load(places);
         self.calls.load(calls);
         self.standing.load(standing);

@@ -25,7 +25,7 @@ use super::{RETRY_GAP, alarms, departures, legacy, lost_groups};
 use crate::board::{self, Board};
 use crate::ledger::{self, hour_of};
 use crate::rules::Rules;
-use crate::{Dispatch, losses, store_reads};
+use crate::{Dispatch, losses};
 
 const FEED_WAIT: Duration = Duration::from_secs(10);
 /// How long a new coordinator waits for the earlier meetings, which may lie in an object store.
@@ -296,35 +296,31 @@ impl Driver {
     /// Answers one of a slice's later questions, which may reach far back.
     async fn evidence_for(&mut self, turn: &Turn) -> Result<Evidence> {
         let (dispatch, ask) = (self.dispatch.clone(), turn.ask());
-        let service = &*dispatch.service;
-        let found = if turn.is_dispensable() {
-            self.if_quick(ask).await
-        } else if turn.can_be_put_off() {
-            let read = self.evidence(ask);
-            dispatch.store_reads.unless_failing(service, ask.times_ms.start, read).await?
-        } else {
-            Some(self.evidence(ask).await?)
-        };
-        if let Some(found) = found {
-            return Ok(found);
+        let read = self.evidence(ask);
+        if !turn.can_be_put_off() {
+            return read.await;
         }
-        let on_disks =
-            service.history_local_ms().and_then(|it| turn.part_from(service.now_ms() - it));
-        let part = match on_disks {
-            Some(ask) => self.if_quick(&ask).await,
-            None => None,
-        };
-        Ok(Evidence { is_given_up: true, ..part.unwrap_or_else(|| ask.nothing()) })
-    }
-
-    async fn if_quick(&mut self, ask: &Ask) -> Option<Evidence> {
-        timeout(store_reads::WAIT, self.evidence(ask)).await.ok()?.ok()
+        let found = dispatch
+            .store_reads
+            .unless_failing(&*dispatch.service, ask.times_ms.start, read)
+            .await?;
+        Ok(found.unwrap_or_else(|| Evidence { is_given_up: true, ..ask.nothing() }))
     }
 
     async fn evidence(&mut self, ask: &Ask) -> Result<Evidence> {
         let is_present = ask.times_ms.end == Millis::MAX;
-        if ask.is_empty() || (is_present && Some(ask.slice) <= self.empty_through) {
+        if ask.is_empty() {
             return Ok(ask.nothing());
+        } else if is_present && Some(ask.slice) <= self.empty_through {
+            // It has no fixes in view, but its sleepers' are older.
+            let of_sleepers =
+                Ask { slice: ask.slice, sleepers: ask.sleepers.clone(), ..Ask::default() };
+            if of_sleepers.is_empty() {
+                return Ok(ask.nothing());
+            }
+            let Evidence { rests, last_late, .. } =
+                patiently(|| self.dispatch.service.evidence(of_sleepers.clone())).await?;
+            return Ok(Evidence { rests, last_late, ..ask.nothing() });
         }
         let evidence = patiently(|| self.dispatch.service.evidence(ask.clone())).await?;
         if is_present {

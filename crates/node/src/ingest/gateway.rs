@@ -78,7 +78,9 @@ pub async fn save(node: &IngestNode, ticket: Ticket, fixes: &FixBatch) -> Ingest
         Ok(ingested)
     };
     let dealt = node.stop.run_until_cancelled(dealt).await.unwrap_or_else(|| Err(leaving()));
-    dealt.unwrap_or_else(|cause| Ingested::refused(count, cause))
+    let ingested = dealt.unwrap_or_else(|cause| Ingested::refused(count, cause));
+    node.refusals.note(fixes, &ingested.verdicts, || node.guessed_ms());
+    ingested
 }
 
 pub async fn keep_alarms(node: &IngestNode, alarms: &FixBatch) -> Ingested {

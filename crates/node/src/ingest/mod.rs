@@ -19,6 +19,7 @@ pub mod leader;
 mod moved;
 pub mod newcomers;
 mod queue;
+pub mod refused;
 mod reservation;
 mod search;
 mod unnamed;
@@ -47,6 +48,7 @@ crate::rpc::calls! {
     52 => newcomers::AskRoom,
     53 => ahead::AskBounds,
     54 => late::Keep,
+    65 => refused::AskRefused,
 }
 
 /// A node's part in ingest.
@@ -62,6 +64,7 @@ pub struct IngestNode {
     overdue: Mutex<close::Overdue>,
     rooms: newcomers::Rooms,
     old_orders: unnamed::Cache,
+    refusals: refused::Refusals,
 }
 
 crate::base::part!(IngestNode);
@@ -84,6 +87,7 @@ impl IngestNode {
             overdue: Default::default(),
             rooms: Default::default(),
             old_orders: Default::default(),
+            refusals: Default::default(),
         })
     }
 

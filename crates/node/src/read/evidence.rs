@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::ReadNode;
 use super::export::{Query, fetch_blocks};
 use crate::base::replicas::require_current;
+use crate::ingest::refused;
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::shard::owners::{Guess, Premise};
 use crate::shard::{ShardCopy, State};
@@ -144,14 +145,11 @@ impl ReadEvidence {
         };
         let (((sources, mut erasures), empty_through), unfiled) =
             node.shards.peek_with_unfiled(&copy.machine, unfiled_ms, None, look).await;
-        let (mut blocks, mut lost_ms) = (Vec::new(), None);
+        let mut blocks = Vec::new();
         for source in sources {
-            let (_, last_ms) = source.span_ms();
             match read.blocks(node, source).await {
                 // No copy has the file, and waiting for it would stop triage for good.
-                Err(Fault::Service(ServiceError::Rejected(_))) => {
-                    lost_ms = lost_ms.max(Some(last_ms))
-                }
+                Err(Fault::Service(ServiceError::Rejected(_))) => {}
                 found => blocks.extend(found?),
             }
         }
@@ -174,8 +172,6 @@ impl ReadEvidence {
                 next_ms.map_or(empty_through, |it| empty_through.min(settings.closed_at(it)));
             let of_tracks = Ask { sleepers: BTreeSet::new(), ..question.1.clone() };
             let mut evidence = recording.answer(&settings, &of_tracks);
-            let asked = question.1.vehicles.iter();
-            evidence.lost_ms = asked.filter_map(|it| lost_ms.map(|ms| (it.clone(), ms))).collect();
             evidence.unreached.retain(|_| !has_saved);
             Ok(Evidence {
                 has_saved,
@@ -262,9 +258,21 @@ fn divide(settings: &Settings, guess: &Guess, ask: &Ask) -> Vec<ReadEvidence> {
 }
 
 pub async fn gather(node: &ReadNode, ask: Ask) -> Result<Evidence> {
+    if !ask.with_refused {
+        return ask_shards(node, &ask).await;
+    }
+    let settings = node.known_charter()?.settings;
+    let since_ms = settings.close_of(ask.slice) - settings.gap_ms_max;
+    let refused = refused::gather(&node.ingest, ask.vehicles.clone(), since_ms);
+    let (mut evidence, mut refused) = tokio::try_join!(ask_shards(node, &ask), refused)?;
+    evidence.unreached.append(&mut refused);
+    Ok(evidence)
+}
+
+async fn ask_shards(node: &ReadNode, ask: &Ask) -> Result<Evidence> {
     let (settings, mut guess) = (node.known_charter()?.settings, Guess::first(node, PATIENCE)?);
     loop {
-        let calls = divide(&settings, &guess, &ask).into_iter().map(async |call| {
+        let calls = divide(&settings, &guess, ask).into_iter().map(async |call| {
             node.call_group(node.log_of(call.shard)?, &call, Bytes::new(), PATIENCE).await
         });
         if let Some(answers) = Option::<Vec<_>>::from_iter(try_join_all(calls).await?) {

@@ -6,6 +6,7 @@ mod disk;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
+use convoy_core::evidence::Ask;
 use convoy_core::{Fix, FixBatch, Point, Verdict};
 use convoy_service::{Ingested, Service, ServiceError};
 use tokio::time::sleep;
@@ -243,5 +244,34 @@ fn long_ids_count_against_the_room_for_vehicles_until_they_are_gone() {
                 "{saved} with IDs of {id_bytes} bytes"
             );
         }
+    });
+}
+
+#[test]
+fn triage_is_told_which_vehicles_any_gateway_has_lately_refused() {
+    run_all(0..2, async |seed| {
+        let (cluster, fleet) = (Cluster::found(seed, 3).await, 3 * VEHICLES_MAX);
+        let [held, refused, jammed] = [0, fleet, fleet + 1].map(|number| format!("v{number}"));
+        // Each gateway is asked, whichever node has the question.
+        let unreached = async || {
+            let node = cluster.node(1).unwrap();
+            let slice = node.published().await.unwrap();
+            let times_ms = cluster.charter().settings.start_of(slice)..i64::MAX;
+            let vehicles = [&held, &refused, &jammed].map(Into::into).into();
+            let ask = Ask { slice, times_ms, vehicles, with_refused: true, ..Ask::default() };
+            Vec::from_iter(node.evidence(ask).await.unwrap().unreached)
+        };
+        let report_for = async |rounds, vehicles: Range<usize>| {
+            for _ in 0..rounds {
+                report(&cluster, vehicles.clone()).await;
+                sleep(seconds(1.0)).await;
+            }
+        };
+        report_for(5, 0..fleet).await;
+        assert!(unreached().await.is_empty());
+        report_for(3, 0..fleet + 1).await;
+        assert_eq!(unreached().await, [&refused[..]]);
+        report_for(18, 0..fleet).await;
+        assert!(unreached().await.is_empty());
     });
 }

@@ -1,91 +1,58 @@
-//! Finds the secure zone of a vehicle that had long been dark when its guard began.
+//! Gives a guard the last fixes of a vehicle that was already silent. The shards keep those.
 //!
-//! Its past is read backwards, an hour in each slice.
+//! They come with each slice's evidence for as long as they can matter, so a guard stores none of them.
 
-use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
-use convoy_core::Millis;
-use convoy_core::evidence::{Ask, Evidence, resting_part};
+use convoy_core::{Fix, Millis, Vehicle, rest};
 
+use super::Guard;
 use super::scene::Scene;
-use super::{Guard, Inquiry, LOOK_BACK_MS};
 use crate::machine::Round;
-use crate::places::DAY_MS;
-use crate::state::State;
+use crate::state::{State, walk};
 
-/// A long weekend.
-pub const SLEEP_MS_MAX: Millis = 4 * DAY_MS;
-/// So many are looked for in a slice. Those whose search has come least far go first.
-const SOUGHT_MAX: usize = 64;
-
-/// Where a search goes on that has reached an instant. Those of many slices then share their hours.
-pub fn next_hour_ms(reached_ms: Millis) -> Millis {
-    reached_ms + (-reached_ms).rem_euclid(LOOK_BACK_MS)
-}
+/// One that was heard this lately has gone dark. One that was not has been left somewhere.
+const DARK_WITHIN_MS: Millis = 3_600_000;
 
 impl Guard {
-    /// Ends the search once the guard has two fixes of its own. One alone shows no zone, so it joins the rest.
-    pub(super) fn note_waking(&mut self, scene: &Scene) {
-        if self.has_past || scene.track.len() > 1 {
-            return (self.unsought_ms, self.rest) = Default::default();
-        }
-        self.unsought_ms.take_if(|it| scene.now_ms - *it >= SLEEP_MS_MAX);
-        if let [lone] = scene.track
-            && (self.unsought_ms.is_some() || !self.rest.is_empty())
-            && self.rest.last().is_none_or(|it| it.time_ms < lone.time_ms)
-        {
-            self.rest.push(*lone);
-            self.rest = resting_part(&self.rest, |it| it.time_ms).to_vec();
+    /// Whether it lacks a past, or may get a plan that secures it where it has fallen silent.
+    fn wants_rest(&self, silent_at_ms: Millis) -> bool {
+        let is_silent = self.contact.last.last().is_some_and(|fix| fix.time_ms < silent_at_ms);
+        !self.has_past || (is_silent && self.secured.0.is_none())
+    }
+
+    /// Begins with a recent rest, as if it had seen those fixes.
+    pub(super) fn begin_with(&mut self, rest: &[Fix], now_ms: Millis) {
+        let is_recent = rest.last().is_some_and(|fix| now_ms - fix.time_ms <= DARK_WITHIN_MS);
+        if is_recent && !self.has_past {
+            self.clues.append(&mut self.contact.last);
+            self.clues.extend(rest);
+            self.has_past = rest.len() > 1;
         }
     }
 
-    /// Shows what the search has found to the plans of a scene, which may be new.
-    pub(super) fn secure_where_it_rests(&mut self, scene: &Scene) {
-        if !self.rest.is_empty() {
-            self.secured.exit(&Scene { track: &self.rest, ..*scene });
+    /// Shows where it was last to the plans of a scene, which may have begun since. A rest of any age counts.
+    pub(super) fn secure_where_it_was(&mut self, scene: &Scene, rest: &[Fix]) {
+        if self.secured.0.is_some() {
+            return;
         }
-    }
-}
-
-impl Round {
-    pub(super) fn inquire_into_sleepers(&mut self) {
-        let mut all = std::mem::take(&mut self.patrol.sleepers);
-        all.sort_by_key(|it| Reverse(it.0));
-        let Some(&(until_ms, _)) = all.first() else { return };
-        let first = all.into_iter().take(SOUGHT_MAX).take_while(|it| it.0 == until_ms);
-        let from_ms = (self.end_ms() - SLEEP_MS_MAX).clamp(until_ms - LOOK_BACK_MS, until_ms);
-        let (times_ms, vehicles) = (from_ms..until_ms, first.map(|it| it.1).collect());
-        let ask = Ask { slice: self.slice, times_ms, vehicles, ..Ask::default() };
-        self.patrol.inquiries.push((Inquiry::Sleepers, ask));
+        let seen_from_ms = scene.track.first().map_or(Millis::MAX, |fix| fix.time_ms);
+        match &rest[..rest.partition_point(|fix| fix.time_ms < seen_from_ms)] {
+            [] => self.secured.exit(scene),
+            unseen => {
+                self.secured.exit(&Scene { track: &[unseen, scene.track].concat(), ..*scene })
+            }
+        };
     }
 }
 
 impl State {
-    pub(super) fn take_sleepers(&mut self, round: &Round, ask: &Ask, evidence: &Evidence) {
-        if evidence.is_given_up {
-            // Each further question would hold alerts as long.
-            let sought = self.guards.iter().filter(|it| it.1.unsought_ms.is_some());
-            for vehicle in Vec::from_iter(sought.map(|it| it.0.clone())) {
-                self.guards.edit(&vehicle).into_iter().for_each(|it| it.unsought_ms = None);
-            }
-            return;
-        }
-        let (plans, now_ms) = (round.rules.plans(), round.end_ms());
-        for vehicle in &ask.vehicles {
-            let Some(guard) = self.guards.edit(vehicle) else { continue };
-            let found = evidence.tracks.get(vehicle).map_or(&[][..], |it| it);
-            let mut all = [found, &guard.rest].concat();
-            // The first hour overlaps the one in which a lone fix was found.
-            all.dedup_by_key(|it| it.time_ms);
-            let track = resting_part(&all, |it| it.time_ms);
-            // The hour's start may have cut its last fixes.
-            let may_be_cut = !found.is_empty() && track.len() == all.len();
-            guard.unsought_ms = Some(ask.times_ms.start)
-                .filter(|it| (track.len() < 2 || may_be_cut) && now_ms - it < SLEEP_MS_MAX);
-            guard.rest = track.to_vec();
-            let all_plans = plans.get(vehicle).map_or(&[][..], |it| it);
-            guard.secure_where_it_rests(&Scene::new(round, vehicle, all_plans, track));
-            guard.unsought_ms.take_if(|_| guard.secured != Default::default());
-        }
+    /// The guarded vehicles whose rests a slice needs.
+    pub fn sleepers(&self, round: &Round) -> BTreeSet<Vehicle> {
+        let (silent_at_ms, mut guards) =
+            (rest::silent_at_ms(&round.settings, round.slice), walk(&self.guards));
+        let wants_rest =
+            |vehicle: &&Vehicle| guards(vehicle).is_none_or(|it| it.wants_rest(silent_at_ms));
+        round.patrol.vehicles.keys().filter(wants_rest).cloned().collect()
     }
 }

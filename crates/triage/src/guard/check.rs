@@ -15,10 +15,10 @@ use super::rule::Finding::{self, Broken, IfLonely, Kept};
 use super::rule::Rule;
 use super::scene::Scene;
 use super::watch_spans::WatchSpan;
-use super::{Guard, LOOK_BACK_MS, crossing, fence, track};
+use super::{Guard, crossing, fence, track};
 use crate::machine::{Round, WATCHED_BEFORE_MS};
 use crate::state::State;
-use crate::{Intake, SilenceEnd, Subject, slices};
+use crate::{Intake, SilenceEnd, Subject};
 
 /// What the instants of a slice add up to.
 #[derive(Default)]
@@ -100,16 +100,13 @@ impl Guard {
     }
 
     /// Takes a slice, whose end this scene is.
-    fn take_slice(&mut self, end: &Scene, found: &mut Findings) {
+    fn take_slice(&mut self, end: &Scene, rest: &[Fix], found: &mut Findings) {
         let (Scene { round, track, .. }, near) = (*end, fence::zones_near(end));
         let start_ms = round.settings.start_of(round.slice);
         let (judged, mut entry) = (track.partition_point(|it| it.time_ms < start_ms), None);
         for (count, fix) in (1..).zip(track).skip(judged) {
             let scene = Scene { now_ms: fix.time_ms, track: &track[..count], ..*end };
-            if self.secured.0.is_none() {
-                // Its plan may have begun since the fixes before.
-                self.secured.exit(&Scene { track: &track[..count - 1], ..scene });
-            }
+            self.secure_where_it_was(&Scene { track: &track[..count - 1], ..scene }, rest);
             self.take_fix(&scene, found);
             self.visits.leave(&scene);
             entry = entry.or(self.visits.enter(&scene, &near));
@@ -120,6 +117,7 @@ impl Guard {
         // Plans and zones change between fixes too, but a fix from before a plan does not break it.
         self.visits.leave(end);
         self.detours.follow(end, false, &mut found.returns);
+        self.secure_where_it_was(end, rest);
         found.note(end, Rule::Exit, self.secured.exit(end).filter(|it| matches!(it, Kept)));
         found.note(end, Rule::Leap, self.trace.leaps.is_empty().then_some(Kept));
         found.note(end, Rule::Frozen, track.last().and_then(|it| self.trace.frozen(it)));
@@ -147,6 +145,8 @@ impl State {
         guard: &mut Guard,
     ) {
         let now_ms = round.end_ms();
+        let rest = evidence.rests.get(vehicle).map_or(&[][..], |it| it);
+        guard.begin_with(rest, now_ms);
         let (past, later) = seen.split_at(seen.partition_point(|it| it.time_ms < now_ms));
         let track = guard.track(round, past);
         // A flood that is refused must not hide the vehicles of a quiet shard for good.
@@ -193,11 +193,7 @@ impl State {
         let detours =
             Vec::from_iter(round.patrol.open(vehicle, Subject::Guard(Rule::Corridor)).cloned());
         guard.detours.adopt(detours.iter().map(|it| it.born));
-        guard.note_waking(&end);
-        guard.secure_where_it_rests(&end);
-        let sleeper =
-            guard.unsought_ms.filter(|_| end.plans().any(|it| !it.secure_zones.is_empty()));
-        guard.take_slice(&end, &mut found);
+        guard.take_slice(&Scene { late: evidence.last_late.get(vehicle), ..end }, rest, &mut found);
 
         for id in entries.iter().filter(|it| !guard.visits.sustain(it.born)) {
             self.end_breach(round, id, SilenceEnd::LeftZone, track.last());
@@ -224,13 +220,6 @@ impl State {
             }
         }
 
-        round.patrol.sleepers.extend(sleeper.map(|it| (it, vehicle.clone())));
-        guard.unheard_since.take_if(|_| guard.has_past);
-        if track.last().is_none_or(|it| it.time_ms < now_ms - WATCHED_BEFORE_MS) {
-            let most = slices(&round.settings, LOOK_BACK_MS);
-            let since = guard.unheard_since.filter(|it| round.slice - it < most);
-            round.patrol.unheard.extend(since.map(|it| (it, vehicle.clone())));
-        }
         if let Some((first, None)) = track.last().and_then(|it| guard.trace.lasting_repeats(it)) {
             round.patrol.repeaters.push((first.time_ms, vehicle.clone()));
         }

@@ -23,8 +23,6 @@ pub struct Contact {
     pub deaf: Option<(Millis, Millis)>,
     /// Whether this gap is left to the watch for silences.
     pub is_silence: bool,
-    /// Until when a file that is lost may have had fixes from before its guard.
-    pub lost_ms: Option<Millis>,
 }
 
 impl State {
@@ -67,7 +65,7 @@ impl Contact {
         let rest =
             |(span_ms, until_ms): (Millis, _)| (span_ms.min(until_ms - fix.time_ms), until_ms);
         self.deaf = self.deaf.map(rest).filter(|it| it.0 > 0);
-        (self.is_silence, self.lost_ms) = (false, None);
+        self.is_silence = false;
     }
 
     /// Keeps the end of a track, unless the next fix has come, and soon enough to be seen with it.
@@ -106,9 +104,7 @@ impl Contact {
     }
 
     fn dark_by(&self, scene: &Scene, planned_ms: Option<Millis>) -> Option<Finding> {
-        let known = scene.track.last().copied();
-        let lost_ms = self.lost_ms.filter(|ms| known.is_none_or(|it| it.time_ms < *ms));
-        let last = lost_ms.map(|ms| Fix::new(ms, known.unwrap_or_default().point)).or(known)?;
+        let last = *scene.track.last()?;
         let limit_ms = limit_ms(scene, planned_ms);
         if scene.now_ms - last.time_ms <= limit_ms {
             // A lone fix that gets past a jammer ends nothing.
@@ -120,11 +116,6 @@ impl Contact {
             return None;
         }
         let finding = if planned_ms.is_some() || self.was_driving { Broken } else { IfLonely };
-        let doubt = match (lost_ms, known) {
-            (None, _) => "",
-            (_, None) => "; a file is lost, so its place is unknown",
-            _ => "; a file is lost, so this place may not be its last",
-        };
-        Some(finding(last, format!("it has sent nothing for over {}{doubt}", in_words(limit_ms))))
+        Some(finding(last, format!("it has sent nothing for over {}", in_words(limit_ms))))
     }
 }

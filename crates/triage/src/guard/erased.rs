@@ -31,7 +31,6 @@ impl State {
                 guard = Guard { limited: guard.limited, ..Guard::default() };
                 renewed.insert(vehicle);
             }
-            guard.rest.retain(|it| !is_erased(it));
             // What is left of its rest may secure it again.
             if is_silent && !guard.has_past {
                 guard.secured = Default::default();

@@ -52,7 +52,8 @@ impl Secured {
             let heir = zones().find(|zone| place.is_none_or(|it| scene.holds(zone, it)));
             self.0 = heir.map(|zone| Stay { zone: zone.clone(), place });
         }
-        if let Some((zone, fix)) = zones().find_map(|it| Some((it, scene.within(it)?))) {
+        let mut possible = zones().filter(|zone| !scene.has_left_unheard(zone));
+        if let Some((zone, fix)) = possible.find_map(|it| Some((it, scene.within(it)?))) {
             let known = self.0.as_ref().filter(|it| it.zone == *zone).and_then(|it| it.place);
             if !known.is_some_and(|it| scene.holds(zone, it)) {
                 self.0 = Some(Stay { zone: zone.clone(), place: Some(fix.point) });

@@ -4,7 +4,7 @@
 //! saved only when it changes, and it does not while the vehicle drives and reports as it should.
 //! Without a limit from a plan, a stop or a dark tracker is raised only in a lonely place.
 
-pub mod asleep;
+mod asleep;
 mod behind;
 pub mod calls;
 mod check;
@@ -40,18 +40,12 @@ use crate::machine::Round;
 use crate::state::{State, walk};
 use crate::{IncidentId, SilenceEnd, Subject};
 
-/// How far back the guard asks for fixes, such as the last of a vehicle that is dark when its guard begins.
+/// How far back the guard asks for fixes, such as those of a truck's company or of its tail.
 pub const LOOK_BACK_MS: Millis = 3_600_000;
 
 /// What is known of one guarded vehicle.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Guard {
-    /// When its guard began, while it has neither a past nor been looked for.
-    unheard_since: Option<Slice>,
-    /// If it has not been found, the instant before which its past has yet to be read.
-    unsought_ms: Option<Millis>,
-    /// The last fixes that this search has found, until two new ones are seen.
-    rest: Vec<Fix>,
     /// Whether two of its fixes have been seen.
     has_past: bool,
     pub(crate) contact: dark::Contact,
@@ -90,10 +84,6 @@ pub struct Patrol {
     /// Those whose ways are to be compared with their suspects', each with the turns at stake.
     suspicious: Vec<(usize, Vehicle)>,
     pub inquiries: Vec<(Inquiry, Ask)>,
-    /// Those that have been dark since their guard began, each with that slice.
-    unheard: Vec<(Slice, Vehicle)>,
-    /// Those with a secure zone that have not been found, each with how far its search has come.
-    sleepers: Vec<(Millis, Vehicle)>,
     /// Those that may be frozen or parked, each with the first of its repeats.
     repeaters: Vec<(Millis, Vehicle)>,
 }
@@ -135,12 +125,7 @@ type Breach = (Vehicle, Rule, Fix, String);
 impl Guard {
     /// Whether time alone can raise it. After a week, every limit has passed.
     pub fn is_waiting(&self, now_ms: Millis) -> bool {
-        self.unsought_ms.is_some()
-            || self
-                .contact
-                .last
-                .last()
-                .is_some_and(|it| now_ms - it.time_ms <= 8 * crate::places::DAY_MS)
+        self.contact.last.last().is_some_and(|it| now_ms - it.time_ms <= 8 * crate::places::DAY_MS)
     }
 }
 
@@ -184,9 +169,8 @@ impl State {
         let all_plans = round.patrol.plans.clone();
         let mut all_plans = walk(&all_plans);
         for vehicle in vehicles.into_keys() {
-            let new = || Guard { unheard_since: Some(round.slice), ..Guard::default() };
             let before = known(&vehicle);
-            let mut guard = before.cloned().unwrap_or_else(new);
+            let mut guard = before.cloned().unwrap_or_default();
             let seen = tracks(&vehicle).map_or(&[][..], |it| it);
             let plans = all_plans(&vehicle).map_or(&[][..], |it| it);
             self.check(
@@ -202,7 +186,6 @@ impl State {
         drop((known, watches));
         round.choose_doubts();
         round.inquire_into_repeats();
-        round.inquire_into_sleepers();
         changed.into_iter().for_each(|(vehicle, guard)| self.guards.put(vehicle, guard));
     }
 

@@ -33,6 +33,8 @@ pub struct Scene<'a> {
     pub now_ms: Millis,
     /// Its latest fixes until then.
     pub track: &'a [Fix],
+    /// Its latest late position, if it was silent.
+    pub late: Option<&'a Fix>,
 }
 
 /// A place, and four that are so far from it.
@@ -68,6 +70,7 @@ impl<'a> Scene<'a> {
             watch: None,
             now_ms: round.end_ms(),
             track,
+            late: None,
         }
     }
 
@@ -151,6 +154,13 @@ impl<'a> Scene<'a> {
         }
         let mut inside = self.track.iter().rev().take_while(|it| self.holds(zone, it.point));
         inside.find(|it| last.time_ms - it.time_ms >= LEG_MS).copied()
+    }
+
+    /// Whether a late position shows that it has been out of a zone since its last fix.
+    pub fn has_left_unheard(&self, zone: &str) -> bool {
+        let late =
+            self.late.filter(|late| self.track.last().is_some_and(|it| it.time_ms < late.time_ms));
+        late.is_some_and(|late| late.time_ms <= self.now_ms && self.is_clear_of(zone, late.point))
     }
 
     pub fn may_stand_at(&self, place: Point) -> bool {

@@ -1,13 +1,15 @@
-//! A guarded vehicle's row as release 0.6.0 stored it.
+//! A guarded vehicle's row as releases 0.6.0 and 0.6.1 stored it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use convoy_core::{Fix, Millis, Point, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
+use super::corridor::Detours;
 use super::dark::Contact;
-use super::fence::{Secured, Stay};
+use super::fence::{Secured, Stay, Visits};
 use super::lonely::Site;
+use super::rule::Rule;
 use super::track::Trace;
 use super::{Guard, tail};
 
@@ -64,13 +66,11 @@ impl From<FirstGuard> for Guard {
             deaf: (old.deaf_ms > 0).then_some((old.deaf_ms, 0)),
             // Its next slice finds out, unless the gap is over.
             is_silence: last.is_some(),
-            lost_ms: None,
         };
         let (repeats, step) = (old.frozen.map(|it| (it, Some(true))), old.leap);
         let trace = Trace { stand, has_driven, departure, repeats, step, ..Trace::default() };
         let secured = Secured(old.secured_in.map(|zone| Stay { zone, place: None }));
         let mut guard = Self {
-            unheard_since,
             has_past: unheard_since.is_none(),
             contact,
             secured,
@@ -82,5 +82,45 @@ impl From<FirstGuard> for Guard {
         let parked = guard.arrival().zip(last).filter(|_| old.is_parked);
         guard.site = parked.map(|(arrival, last)| Site::parked(arrival, last));
         guard
+    }
+}
+
+/// Release 0.6.1 searched history for a sleeper, and kept how far that had come.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct SecondGuard {
+    unheard_since: Option<Slice>,
+    unsought_ms: Option<Millis>,
+    rest: Vec<Fix>,
+    has_past: bool,
+    contact: Contact,
+    lost_ms: Option<Millis>,
+    clues: Vec<Fix>,
+    detours: Detours,
+    secured: Secured,
+    visits: Visits,
+    trace: Trace,
+    site: Option<Site>,
+    limited: BTreeSet<Rule>,
+    alarms: crate::ledger::legacy::Heard,
+    tail: tail::Tail,
+    before_turn: Option<Fix>,
+}
+
+impl From<SecondGuard> for Guard {
+    fn from(old: SecondGuard) -> Self {
+        Self {
+            has_past: old.has_past,
+            contact: old.contact,
+            clues: old.clues,
+            detours: old.detours,
+            secured: old.secured,
+            visits: old.visits,
+            trace: old.trace,
+            site: old.site,
+            limited: old.limited,
+            alarms: old.alarms,
+            tail: old.tail,
+            before_turn: old.before_turn,
+        }
     }
 }

@@ -10,6 +10,7 @@ use convoy_triage::{Entry, Input, Intake, Machine, Reason, Seed};
 use crate::Watched;
 
 /// A shard's vehicles. Each drives at 80 km/h, and is heard at the start of the slices that it names.
+/// Whenever the gateways are asked, they say that they have refused one that is called `named`.
 type Shard<'a> = Vec<(String, &'a dyn Fn(Slice) -> bool)>;
 
 fn play(shards: &[Shard], intake: impl Fn(Slice) -> Intake) -> Vec<Entry> {
@@ -37,7 +38,12 @@ fn play(shards: &[Shard], intake: impl Fn(Slice) -> Intake) -> Vec<Entry> {
                 ask.vehicles.retain(|vehicle| shard.iter().any(|it| it.0 == *vehicle));
                 recording.answer(&settings, &ask)
             };
-            shards.iter().zip(&recordings).map(answer).reduce(Evidence::merge).unwrap()
+            let mut evidence =
+                shards.iter().zip(&recordings).map(answer).reduce(Evidence::merge).unwrap();
+            evidence
+                .unreached
+                .extend(ask.vehicles.get("named").filter(|_| ask.with_refused).cloned());
+            evidence
         });
         all.extend(entries);
     }
@@ -83,12 +89,15 @@ fn trucks_whose_shard_refuses_while_others_save_get_time_to_report_again() {
 }
 
 #[test]
-#[should_panic(expected = "W12")]
-#[allow(non_snake_case)]
-fn open_W12_a_refused_truck_is_not_silent_although_its_shard_saves_others() {
-    let (refused, steady) = (|it: Slice| !(15..40).contains(&it), |_| true);
-    let shard = vec![("refused".into(), &refused as _), ("steady".into(), &steady as _)];
-    assert_eq!(raised(&play(&[shard], during(10..42, Intake::Refusing))), [], "W12");
+fn a_truck_that_a_gateway_names_as_refused_is_not_silent_although_its_shard_saves_others() {
+    let (unheard, steady) = (|it: Slice| !(15..40).contains(&it), |_| true);
+    let shard = vec![
+        ("jammed".into(), &unheard as _),
+        ("named".into(), &unheard as _),
+        ("steady".into(), &steady as _),
+    ];
+    let entries = play(&[shard], during(10..42, Intake::Refusing));
+    assert_eq!(raised(&entries), [("jammed".into(), 20, 20)]);
 }
 
 #[test]

@@ -212,14 +212,12 @@ fn hundreds_that_are_dark_when_their_guard_begins_are_all_raised() {
 }
 
 #[test]
-#[should_panic(expected = "N418")]
-fn open_n418_so_are_those_whose_turn_comes_an_hour_after_their_last_fix() {
-    assert_eq!(raised_of_dark(700, 3_400), 700, "N418");
+fn so_are_those_whose_last_fix_is_nearly_an_hour_old() {
+    assert_eq!(raised_of_dark(700, 3_400), 700);
 }
 
 #[test]
-#[should_panic(expected = "N418")]
-fn open_n418_a_parked_truck_that_wakes_outside_before_its_turn_has_left_its_yard() {
+fn a_parked_truck_that_wakes_outside_has_left_its_yard_however_many_share_its_guard() {
     // It is dark from 100 s on, gets its plan at 900 s, and is next heard two minutes later.
     let beside = |trucks: usize| {
         let stolen = off(100, 1_020, way(&[(960, 0, 0), (1_960, 10_000, 0)]));
@@ -228,5 +226,5 @@ fn open_n418_a_parked_truck_that_wakes_outside_before_its_turn_has_left_its_yard
         in_words(&Story::new(1_600, stolen, Orders::default()).then(900, guarded).play(0, false))
     };
     assert_eq!(beside(0), "exit");
-    assert_eq!(beside(700), "exit", "N418");
+    assert_eq!(beside(700), "exit");
 }

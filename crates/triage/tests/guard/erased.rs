@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use convoy_core::Settings;
-use convoy_core::evidence::Evidence;
 use convoy_triage::{Entry, Input, Intake, Local, Machine, Seed};
 
 use crate::stage::{Story, in_words, off, seeds};
@@ -19,9 +18,17 @@ fn play_erased_at(erased_ms: i64, story: &Story, local: &Local) -> Vec<Entry> {
     for slice in 0..story.length_s / 10 {
         let rules = Arc::new((story.orders)(settings.close_of(slice) / 1_000));
         let input = Input { events: &[], settings, rules, intake: Intake::Open };
-        let (next, found) = machine.run(input, |ask| Evidence {
-            erased_ms: (slice >= 80).then(|| ("v0".into(), erased_ms)).into_iter().collect(),
-            ..local.fixes.answer(&settings, ask)
+        let (next, found) = machine.run(input, |ask| {
+            let mut evidence = local.fixes.answer(&settings, ask);
+            if slice >= 80 {
+                evidence.erased_ms.insert("v0".into(), erased_ms);
+                // The shard's table forgets the erased fixes too.
+                evidence
+                    .rests
+                    .values_mut()
+                    .for_each(|it| it.retain(|fix| fix.time_ms >= erased_ms));
+            }
+            evidence
         });
         machine = next;
         all.extend(found);

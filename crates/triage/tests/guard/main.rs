@@ -7,6 +7,7 @@ mod edits;
 mod erased;
 mod rough_tracks;
 mod silences;
+mod sleepers;
 mod stage;
 mod towns;
 mod watches;
@@ -315,7 +316,7 @@ fn a_lone_fix_long_before_a_sleepers_plan_raises_nothing_else() {
 }
 
 #[test]
-fn a_lone_fix_does_not_end_the_search_for_a_sleeper() {
+fn a_sleepers_lone_fix_counts_with_those_before_it() {
     let mut wrong = Vec::new();
     for (case, before) in [Orders::default(), watched(), securing_another_yard()].iter().enumerate()
     {
@@ -335,8 +336,7 @@ fn a_lone_fix_does_not_end_the_search_for_a_sleeper() {
 }
 
 #[test]
-#[should_panic(expected = "N65")]
-fn open_n65_a_sleeper_may_not_leave_just_after_it_gets_its_plan() {
+fn a_sleeper_may_not_leave_just_after_it_gets_its_plan() {
     let play = |after_s: i32| {
         let off_s = 43_200 + after_s;
         let stolen = off(100, off_s + 40, way(&[(off_s, 0, 0), (off_s + 1_000, 10_000, 0)]));
@@ -344,17 +344,20 @@ fn open_n65_a_sleeper_may_not_leave_just_after_it_gets_its_plan() {
         in_words(&story.then(43_200, securing("yard")).play(0, false))
     };
     assert_eq!(play(300), "exit");
-    assert_eq!(play(5), "exit", "N65");
+    assert_eq!(play(5), "exit");
 }
 
 #[test]
-#[should_panic(expected = "N351")]
-#[allow(non_snake_case)]
-fn open_N351_late_fixes_show_that_a_sleeper_had_left_before_its_plan() {
+fn late_fixes_show_that_a_sleeper_had_left_before_its_plan() {
     let fixes = [700_000, 710_000].map(|it| Fix::new(it, place([400.0, 0.0])));
     let add =
         |local: &mut Local| fixes.iter().for_each(|it| local.fixes.add_kept(b"v0", *it, 900_000));
-    assert_eq!(stolen_asleep_with(Orders::default(), 0, add), "", "N351");
+    for before in [Orders::default(), watched()] {
+        assert_eq!(stolen_asleep_with(before, 0, add), "");
+    }
+    let inside = Fix::new(700_000, place([40.0, 0.0]));
+    let add = |local: &mut Local| local.fixes.add_kept(b"v0", inside, 900_000);
+    assert_eq!(stolen_asleep_with(Orders::default(), 0, add), "exit");
 }
 
 #[test]
@@ -408,11 +411,11 @@ fn open_n311_a_zone_that_was_left_just_before_the_upgrade_is_not_entered_again()
     for seed in stage::seeds() {
         let (mut local, ended) =
             (story.record(seed, false), stage::breaches(&story.play(seed, false))[1].0);
-        // Release 0.6.0 saved nothing of that zone, and none of the last two fields.
+        // Release 0.6.0 saved nothing of that zone, and none of the last three fields.
         let mut saved =
             postcard::to_stdvec(&Local::new(&Default::default(), ended).machine().save(true))
                 .unwrap();
-        saved.splice(saved.len() - 3.., [0; 8]);
+        saved.splice(saved.len() - 4.., [0; 8]);
         *local.machine() =
             Machine::load([postcard::from_bytes(&saved).unwrap()], Default::default());
         let entries = Vec::from_iter((ended + 1..30).flat_map(|it| story.take(&mut local, it)));
@@ -420,11 +423,9 @@ fn open_n311_a_zone_that_was_left_just_before_the_upgrade_is_not_entered_again()
     }
 }
 
-/// Without those fixes it is the same to the cluster as one that has gone dark in its yard.
+/// Its rest is in the shard's checkpoint, and in no file of history.
 #[test]
-#[should_panic(expected = "N124")]
-#[allow(non_snake_case)]
-fn open_N124_a_truck_that_is_dark_in_a_lonely_place_is_raised_though_its_fixes_are_lost() {
+fn a_truck_that_is_dark_in_a_lonely_place_is_raised_though_its_files_are_lost() {
     let story =
         Story::new(1_200, off(400, NEVER, halting()), Orders::default()).then(700, watched());
     let [whole, lost] = [false, true].map(|is_lost| {
@@ -436,7 +437,7 @@ fn open_N124_a_truck_that_is_dark_in_a_lonely_place_is_raised_though_its_fixes_a
             let rules = std::sync::Arc::new((story.orders)(10 * slice));
             let input = Input { events: &[], settings, rules, intake: Default::default() };
             (machine, entries) = machine.run(input, |ask| match is_lost {
-                true => Evidence { lost_ms: [("v0".into(), 400_000)].into(), ..ask.nothing() },
+                true => Evidence { rests: fixes.answer(&settings, ask).rests, ..ask.nothing() },
                 false => fixes.answer(&settings, ask),
             });
             all.append(&mut entries);
@@ -444,7 +445,7 @@ fn open_N124_a_truck_that_is_dark_in_a_lonely_place_is_raised_though_its_fixes_a
         in_words(&all)
     });
     assert_eq!(whole, "dark");
-    assert_eq!(lost, "dark", "N124");
+    assert_eq!(lost, "dark");
 }
 
 /// A colleague with the same customer sends the same fixes.

@@ -30,6 +30,6 @@ call(cluster, "PUT", "/v1/plans/night", {"vehicles": ["truck"], "dark_s_max": 12
 wait_s(cluster, 400)
 alerts = [it for it in feed(cluster, "&triage=true") if it.get("vehicle") == "truck"]
 verdict(
-    not any("dark" in json.dumps(it) and ("8.04" if CONTROL else "a file is lost") in json.dumps(it) for it in alerts),
+    not any("dark" in json.dumps(it) and "8.04" in json.dumps(it) for it in alerts),
     "parked at 8.04 east, it has raised %s" % alerts,
 )

@@ -1,0 +1,76 @@
+//! Many trucks that sleep for minutes or days, and get their plan meanwhile.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use convoy_core::{Fix, Millis, Settings, Slice, SliceEvents, Vehicle};
+use convoy_triage::{Conditions, Local, Rule};
+use rand::prelude::*;
+
+use super::securing;
+use super::stage::{Orders, normal, place};
+
+const TRUCKS: usize = 400;
+const DAY_MS: Millis = 86_400_000;
+
+/// Each truck reports in the yard or beside it, and sleeps through an instant. It wakes there or has been driven off.
+fn record(random: &mut StdRng, asleep_ms: Millis) -> (Local, Vec<Vehicle>) {
+    let (mut local, mut stolen) = (Local::new(&Settings::default(), -1), Vec::new());
+    for number in 1..=TRUCKS {
+        let truck = Vehicle::from(format!("t{number:04}"));
+        let every_ms = 1_000 * *[1, 5, 10, 20, 30, 30].choose(random).unwrap();
+        // As many sleep for seconds, minutes, hours and days.
+        let slept_ms = (asleep_ms as f64 - 150e3).powf(random.random_range(0.4..1.0)) as Millis;
+        let off_ms = asleep_ms - slept_ms;
+        let on_ms = asleep_ms + random.random_range(10_000..200_000);
+        let (is_in_yard, is_stolen) = (random.random_ratio(3, 4), random.random());
+        let parked_m = if is_in_yard { random.random_range(-150.0..150.0) } else { 600.0 };
+        let delay_ms = random.random_range(0..=45_000);
+        let parked = (off_ms - 120_000..off_ms).step_by(every_ms);
+        for time_ms in parked.chain((on_ms..on_ms + 100_000).step_by(every_ms)) {
+            let has_left = is_stolen && time_ms >= on_ms;
+            let east_m = if has_left { 700.0 + (time_ms - on_ms) as f64 / 100.0 } else { parked_m };
+            let point = place([east_m, 0.0].map(|m| m + 3.0 * normal(random)));
+            local.fixes.add(truck.as_bytes(), [(Fix::new(time_ms, point), time_ms + delay_ms)]);
+        }
+        stolen.extend((is_in_yard && is_stolen).then_some(truck));
+    }
+    (local, stolen)
+}
+
+/// Each truck's `exit`, by its slice and the time of its first fix outside, if the plan comes with a slice.
+fn exits(mut local: Local, planned: Slice, last: Slice) -> BTreeMap<Vehicle, (Slice, Millis)> {
+    let sharers = (1..=TRUCKS).map(|number| format!("t{number:04}").into()).collect();
+    let orders = [Orders::default(), Orders { sharers, ..securing("yard") }].map(Arc::new);
+    let mut exits = BTreeMap::new();
+    for slice in 0..=last {
+        let conditions = |it| Conditions::open(orders[usize::from(it >= planned)].clone());
+        let events = SliceEvents { slice, ..SliceEvents::default() };
+        for entry in local.reach(Settings::default(), conditions, &events).into_values().flatten() {
+            let it = &entry.assessment;
+            if entry.raised.is_some() && it.incident.subject.rule() == Some(Rule::Exit) {
+                let exit = (it.slice, it.silence.unwrap().last_fix_ms);
+                assert_eq!(exits.insert(it.incident.vehicle.clone(), exit), None);
+            }
+        }
+    }
+    exits
+}
+
+#[test]
+fn a_plan_that_is_saved_during_a_sleep_raises_the_same_exit_as_one_saved_before_it() {
+    for (seed, asleep_ms) in (0..).zip([600_000, 1_800_000, 4_000_000, 9_000_000]) {
+        let record = || record(&mut StdRng::seed_from_u64(seed), asleep_ms);
+        let (planned, stolen) = (asleep_ms / 10_000, record().1);
+        let [before, during] = [0, planned].map(|it| exits(record().0, it, planned + 35));
+        assert_eq!(during, before, "seed {seed}");
+        assert_eq!(Vec::from_iter(during.into_keys()), stolen, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_sleep_may_last_a_long_weekend() {
+    let (local, stolen) = record(&mut StdRng::seed_from_u64(0), 4 * DAY_MS - 60_000);
+    let planned = 4 * DAY_MS / 10_000 - 6;
+    assert_eq!(Vec::from_iter(exits(local, planned, planned + 35).into_keys()), stolen);
+}
