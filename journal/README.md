@@ -117,6 +117,8 @@ found it, its cause, the fix and what that cost.
 | [ledgers](ledgers.md) | Keeping dispatchers' actions for as long as alerts. |
 | [triage](triage.md) | Priorities, tags, and alerts on groups that are not convoys. |
 | [triage-as-a-function](triage-as-a-function.md) | Triage as a state machine over the sealed input, and the corpus that scores its rules. |
+| [sleepers](sleepers.md) | A table of where each vehicle fell silent, in place of the guard's search of history. |
+| [silences-by-fix-times](silences-by-fix-times.md) | Gaps, outages, refusals and setting off, judged the same for any tracker; and when the first day begins. |
 | [guarding-a-load](guarding-a-load.md) | Plans, alarms, tails and `nearby`. |
 | [tails-by-their-way](tails-by-their-way.md) | Telling a tail from a town's other traffic. |
 | [tenants](tenants.md) | One door for tenants, tokens and sign-in. |

@@ -1,6 +1,6 @@
 # N124: lost file hides dark truck
 
-State: partly fixed
+State: fixed; see [sleepers](../sleepers.md). The rest describes release 0.6.1.
 
 **Shown by** an independent tester (a model), on 0.6.0.
 

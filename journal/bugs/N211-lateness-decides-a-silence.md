@@ -1,6 +1,6 @@
 # N211: a gap of 65 to 110 s is a silence only for a late tracker
 
-State: open
+State: fixed; see [silences-by-fix-times](../silences-by-fix-times.md). The rest describes release 0.6.1.
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # N351: the search for a sleeping truck misses four exits, and raises a false one
 
-State: partly fixed
+State: fixed; see [sleepers](../sleepers.md). The rest describes release 0.6.1.
 
 Only the false `exit` is open.
 

@@ -1,6 +1,6 @@
 # N418: of many trucks that are dark when their guard begins, only 480 are raised
 
-State: partly fixed
+State: fixed; see [sleepers](../sleepers.md). The rest describes release 0.6.1.
 
 **Found by** an independent tester (a model). Release 0.6.0 has it too.
 
@@ -18,4 +18,4 @@ State: partly fixed
 The tester also saw `exit` lost once, for parked trucks that were heard outside before their turn: 140 of 700. That is unchanged, and has an `open_n418_*` too.
 Asking for more at once would mend both, but holds up every slice's alerts by a read whose cost has not been measured.
 
-**A further case,** found by an independent tester (a model). `dark` is also missed if the truck reports twice before its turn, since `check.rs` then clears `unheard_since`. `tests/known-bugs/open/N418-*.py` shows it.
+**A further case,** found by an independent tester (a model). `dark` is also missed if the truck reports twice before its turn, since `check.rs` then clears `unheard_since`. `tests/known-bugs/cluster/fixed/N418-*.py` shows it.

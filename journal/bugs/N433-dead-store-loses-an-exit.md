@@ -1,6 +1,6 @@
 # N433: with a dead or slow store, a newly guarded truck's `exit` or `dark` was lost
 
-State: partly fixed. It came with the fix of [N430](N430-dead-store-and-a-new-watch.md), which was worse.
+State: fixed; see [sleepers](../sleepers.md). The rest describes release 0.6.1.
 
 **Found by** an independent tester (a model), with two scripts on a cluster.
 
@@ -12,5 +12,5 @@ State: partly fixed. It came with the fix of [N430](N430-dead-store-and-a-new-wa
 
 **Test.** `tests/known-bugs/cluster/fixed/N433-dead-store-loses-an-exit.py`, which the tester saw fail.
 
-**What is left.** A truck whose last fixes are in the failing store is missed if it wakes first, or once they are an hour old: `tests/known-bugs/open/N433-last-fixes-in-a-dead-store.py`.
+**What is left.** A truck whose last fixes are in the failing store is missed if it wakes first, or once they are an hour old: `tests/known-bugs/cluster/fixed/N433-last-fixes-in-a-dead-store.py`.
 To wait for them stops all alerts. It takes a `history_local` of under an hour.

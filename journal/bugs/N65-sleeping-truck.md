@@ -1,6 +1,6 @@
 # N65: a truck that gets its plan while its tracker is off raises no `exit`
 
-State: partly fixed, within a stated limit
+State: fixed; see [sleepers](../sleepers.md). The rest describes release 0.6.1.
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # W11: a truck that is cut off one fix after setting off raises no silence
 
-State: no fix possible
+State: fixed; see [silences-by-fix-times](../silences-by-fix-times.md). The rest describes release 0.6.1.
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # W12: trucks whose positions convoy refuses are raised as silent
 
-State: open
+State: fixed; see [silences-by-fix-times](../silences-by-fix-times.md). The rest describes release 0.6.1.
 
 **Found by** an independent tester (a model).
 

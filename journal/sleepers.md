@@ -1,0 +1,65 @@
+# A guard begins with its vehicle's last fixes
+
+## The problem
+
+A truck sleeps in a yard, gets its plan, and is driven off. To raise `exit`, the guard must know where it was. Release 0.6.1
+searched history for that: an hour of 16 vehicles in each slice, and then an hour of 64, backwards for four days.
+Five bugs had that one cause.
+
+| bug | what the search did |
+|---|---|
+| [N65](bugs/N65-sleeping-truck.md) | It took two minutes for a night, and lost the race with the truck. |
+| [N418](bugs/N418-large-plan-misses-dark-trucks.md) | It served 96 vehicles a minute, so a large plan missed `dark` and `exit`. |
+| [N433](bugs/N433-dead-store-loses-an-exit.md) | It needed the object store. |
+| [N124](bugs/N124-lost-file-hides-dark-truck.md) | It needed files that could be lost. |
+| [N351](bugs/N351-sleepers-search.md) | It could not afford the late files, so it invented an `exit`. |
+
+## The design
+
+**A rest is a function of the track** (`core/src/rest.rs`): up to four fixes before three slices that have none. They are the last,
+the one before, one 10 s earlier to tell a place from a reflection, and one up to 40 s earlier for a speed. Only times of timely fixes decide it.
+`scan` and `verify` work it out from whole tracks, and so check the shards' table without sharing it.
+
+**The shard notes rests when it folds in a slice** (`node/src/shard/sleepers/`). All that it needs of the store is
+`Shard::pausing`: the tracks that have three empty slices among the last four. That is two binary searches for each vehicle, in slot
+order. Waking is noted too, or a rest of last night would pass for the fixes just before a slow tracker's view.
+The changes are made on a compute thread, as the trips' are.
+
+**The first shard keeps each vehicle's latest late position,** entered at each seal. It only keeps a truck from being secured. It raises nothing.
+
+**The guard stores none of it.** It asks in each slice for those that have no past, or are silent and not secured. So erasure, retention and
+late positions need no second copy of their logic in triage, and four fields of the guard's row went, with two stages of a slice.
+
+| matter | how |
+|---|---|
+| triage is behind | An entry stays for an hour after it has ceased to hold. A vehicle keeps six, and loses first the briefest of all but its last four. |
+| checkpoints | A part beside each of the trips': the changed rows, and all rows every fifth time, or after an erasure or a release. |
+| handovers | Rests follow the shipment. Late positions stay, as late fixes do. |
+| erasure | The edit of the catalog reaches the table. It is remembered while the shard's memory may still offer erased fixes. |
+| memory | The table has what the fleet leaves, and holds an eighth against it. It forgets the awake first, and then the longest asleep. |
+| the upgrade | Each leader reads four days, six hours at a time and newest first, and logs what each stretch showed. |
+
+A sleeper with two fixes takes under 120 bytes of memory by the table's own count, and under 50 in a checkpoint (`most_checkpoints_have_only_*`).
+The cost of `pausing` to a large fleet has not been measured.
+
+## Options that lost
+
+None of these was built. Each fell on reading the store.
+
+- **Note a vehicle when it is evicted.** By then its earlier fixes have expired, at times that differ between copies, and a restart reloads none of them.
+- **Note those whose latest stored fix is old,** which reads only the record. It depends on what had arrived when the entry was applied, so `scan` could not give the same.
+- **Derive rests from the minute's file.** A vehicle that stops just before a cut shows only in the next, so every vehicle needs a row, or each file is decoded twice.
+- **Keep every rest for an hour.** A tracker that reports once a minute rests after each fix, and would take over a kilobyte.
+- **Let sleepers count in full against `memory`.** Rotating IDs would then shut out live vehicles for days, among them a sleeper that wakes.
+
+## Wrong guesses
+
+- Four entries, with the last two safe, seemed enough. The seeded test found a tracker of 37 s whose rest was gone with triage one minute behind.
+- Late positions first expired by their time, as rests do. Retention goes by arrival, so a new cluster dropped them all. The simulation showed it.
+- Rows that had expired came back after a restart, from an earlier part. A restore now lets the table expire again.
+
+## What stays
+
+- A backlog that arrives after the plan does not take back the securing, though it may show that the truck had left before. The table has only its last position, and the safer answer is to raise `exit`.
+- A vehicle whose last fixes were in a file that was lost before the upgrade has no rest. Nothing then says that it exists.
+- The vehicle's page still searches history, since it looks back further than four days. No rule does.
