@@ -130,8 +130,10 @@ impl<'a> TriageCheck<'a> {
                 .runtime
                 .block_on(self.client.alerts(&mut self.query, Duration::from_secs(1)))?;
             for line in page.events() {
-                self.unmatched
-                    .extend(Some(comparable(line)?).filter(|it| it.get("priority").is_some()));
+                let event = comparable(line)?;
+                if event.get("priority").is_some() && event.get("restated").is_none() {
+                    self.unmatched.push_back(event);
+                }
             }
             self.through = page.next.through();
             self.read_inputs()?;

@@ -68,6 +68,8 @@ pub struct AlertPage {
     pub groups_restarted: Option<convoy_core::Slice>,
     /// As [`Progress::group_restarts`].
     pub group_restarts: Vec<convoy_core::Slice>,
+    /// As [`Progress::lost_from`].
+    pub lost_from: Option<convoy_core::Slice>,
 }
 
 impl AlertPage {
@@ -77,8 +79,14 @@ impl AlertPage {
         const EVENT: &str = r#"{"slice_end":"#;
         let body = String::from_utf8(body).ok().filter(|body| body.starts_with(OPENING))?;
         let end = body.rfind(CLOSING)?;
-        let Progress { next, published, published_slice_end, groups_restarted, group_restarts } =
-            serde_json::from_str(&format!("{{{}", &body[end + "],".len()..])).ok()?;
+        let Progress {
+            next,
+            published,
+            published_slice_end,
+            groups_restarted,
+            group_restarts,
+            lost_from,
+        } = serde_json::from_str(&format!("{{{}", &body[end + "],".len()..])).ok()?;
         let starts = memchr::memmem::find_iter(&body.as_bytes()[..end], EVENT);
         let mut breaks: Vec<_> = starts.map(|start| start - 1).collect();
         let is_sound = breaks.first().map_or(end, |bracket| bracket + 1) == OPENING.len()
@@ -92,6 +100,7 @@ impl AlertPage {
             published_slice_end,
             groups_restarted,
             group_restarts,
+            lost_from,
         })
     }
 

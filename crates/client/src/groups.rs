@@ -5,7 +5,7 @@ use std::time::Duration;
 use convoy_core::time::rfc3339;
 use convoy_core::{Ending, Event, Group, GroupChange, GroupEvent, GroupId, Kind, Point, Roster};
 use convoy_core::{Settings, Slice, Vehicle};
-use convoy_service::wire::GroupsPage;
+use convoy_service::wire::{GroupsPage, Reset};
 use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
 
@@ -71,10 +71,13 @@ impl GroupFold {
         for json in page.events() {
             let line: Line = serde_json::from_str(json)?;
             self.complete(line.slice - 1, page.groups_restarted, &mut each)?;
+            if line.r#type == Reset::TYPE {
+                self.roster = Roster::default();
+            }
             let event = line.into_event().map_err(|why| broken(format!("{why}: {json}")))?;
             let Some(event) = event else { continue };
             let starts = matches!(event.change, GroupChange::Started { .. });
-            if starts == self.roster.groups.contains_key(&event.id) {
+            if starts == self.roster.groups.contains_key(&event.id) && page.lost_from.is_none() {
                 return Err(broken(format!("an event does not follow from those before: {json}")));
             }
             self.roster.apply(&[Event::Group(event)]);
@@ -110,7 +113,9 @@ struct Line {
     slice: Slice,
     r#type: String,
     id: String,
+    #[serde(default)]
     lat: f64,
+    #[serde(default)]
     lon: f64,
     kind: Option<Kind>,
     was: Option<Kind>,

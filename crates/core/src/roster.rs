@@ -60,6 +60,16 @@ impl Roster {
         };
         self.groups.into_iter().map(end).collect()
     }
+
+    /// Events that make this roster from an empty one.
+    pub fn into_starts(self) -> Vec<Event> {
+        let start = |(id, Group { kind, vehicles, place })| {
+            let size = Vec::len(&vehicles) as u32;
+            let change = GroupChange::Started { vehicles, from: Vec::new(), suspect: false };
+            Event::Group(GroupEvent { id, kind, size, place, change })
+        };
+        self.groups.into_iter().map(start).collect()
+    }
 }
 
 #[cfg(test)]

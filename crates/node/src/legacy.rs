@@ -7,11 +7,11 @@ use bytes::Bytes;
 use convoy_core::{Millis, SettingsChange, Slice, Vehicle};
 use convoy_history::Catalog;
 use convoy_routes::{Format2Knowledge, Knowledge};
-use convoy_service::wire::Losses;
 use serde::de::DeserializeOwned;
 
 use crate::codec::{decode, decode_stored, split_entry};
 use crate::control::State;
+use crate::control::alerts::StoredLosses;
 use crate::shard::archive::{Bounds, FileList};
 
 /// The control log's checkpoint in release 0.2.0, which has the whole route model in it.
@@ -60,9 +60,12 @@ pub fn control_state(saved: &[u8]) -> io::Result<Option<(State, Knowledge, usize
 }
 
 /// Reads a checkpoint that ends with its alert log's losses, or one of the version before, which has none.
-pub fn with_losses<T: DeserializeOwned>(version: u8, saved: &[u8]) -> io::Result<(T, Losses)> {
+pub fn with_losses<T: DeserializeOwned>(
+    version: u8,
+    saved: &[u8],
+) -> io::Result<(T, StoredLosses)> {
     if saved.first() == Some(&(version - 1)) {
-        return Ok((decode_stored(version - 1, saved)?, Losses::default()));
+        return Ok((decode_stored(version - 1, saved)?, StoredLosses::default()));
     }
     decode_stored(version, saved)
 }

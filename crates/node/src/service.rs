@@ -122,6 +122,10 @@ impl Service for Node {
         Ok(read::groups::at(&self.reads, slice).await?)
     }
 
+    async fn open_episodes(&self, reset: Slice) -> Result<Vec<convoy_core::TripEvent>> {
+        Ok(self.base.ask(CONTROL, &crate::control::resets::ReadOpenEpisodes(reset)).await?)
+    }
+
     async fn export(
         &self,
         from_ms: Millis,
@@ -271,7 +275,8 @@ impl Service for Node {
     }
 
     async fn descent(&self) -> Result<Descent> {
-        Ok(crate::history::lineage::descent(&self.histories).await?)
+        let epochs = self.epochs().await?;
+        Ok(crate::history::lineage::descent(&self.histories).await?.with_stale_copies(&epochs))
     }
 
     async fn epochs(&self) -> Result<Vec<Epoch>> {

@@ -3,6 +3,8 @@
 use convoy_core::Slice;
 use serde::{Deserialize, Serialize};
 
+use crate::{Epoch, EpochCause};
+
 /// The restores that have led to a cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Descent {
@@ -18,6 +20,16 @@ impl Descent {
     /// That of a cluster which was never restored.
     pub fn of_founder(founder: String) -> Self {
         Self { founder, restores: Vec::new(), is_drill: false }
+    }
+
+    /// Adds the times at which the control log has gone on from a stale copy. To a webhook, each is a restore.
+    pub fn with_stale_copies(mut self, epochs: &[Epoch]) -> Self {
+        let name = |epoch: &Epoch| format!("{:016x}", epoch.id);
+        // Restores by earlier releases have no epoch, and come first.
+        self.restores.retain(|(timeline, _)| epochs.iter().all(|it| name(it) != *timeline));
+        let went_back = epochs.iter().filter(|it| it.cause != EpochCause::TakeOver);
+        self.restores.extend(went_back.map(|it| (name(it), Some(it.lost_from - 1))));
+        self
     }
 
     /// Two clusters give one name for a slice only if it is from before they parted.

@@ -304,6 +304,11 @@ pub trait Service: Send + Sync + 'static {
     /// The groups of a published slice, or of the latest.
     async fn groups(&self, slice: Option<Slice>) -> Result<(Slice, Arc<Roster>)>;
 
+    /// The starts of the route and pace episodes that are open after the slice of a [`wire::Reset`].
+    async fn open_episodes(&self, _reset: Slice) -> Result<Vec<convoy_core::TripEvent>> {
+        Ok(Vec::new())
+    }
+
     /// Every saved fix received in `from_ms..until_ms`, once, in no particular order. It holds
     /// at least what was saved before the call.
     async fn export(

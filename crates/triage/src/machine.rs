@@ -194,6 +194,20 @@ impl Machine {
         &self.state.visits
     }
 
+    /// Entries that raise each open alert once more, in the last slice and at its present place.
+    pub fn open_entries(&self) -> impl Iterator<Item = Entry> {
+        self.state.alerts.values().filter_map(|alert| {
+            let last = alert.last.as_ref().filter(|it| !it.is_closed())?;
+            Some(Entry {
+                assessment: Assessment { slice: self.slice(), raised_at: None, ..last.clone() },
+                kind: alert.life.kind,
+                raised: Some(alert.life.vehicles.clone()),
+                is_reranked: false,
+                has_ended: false,
+            })
+        })
+    }
+
     /// The slice in which the oldest open group began.
     pub fn oldest_birth(&self) -> Option<Slice> {
         self.roster.groups.keys().map(|it| it.born).min()

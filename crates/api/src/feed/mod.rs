@@ -8,6 +8,7 @@ mod body;
 pub mod events;
 mod reader;
 mod rendered;
+mod reset;
 pub mod restart;
 pub mod schema;
 mod selection;
@@ -63,12 +64,14 @@ impl Feed {
         let followers = Places::new(limits.followers_max, "readers of the feed");
         let compression = Arc::new(Lane::new(body::COMPRESSORS));
         let mut sources = HashMap::new();
-        for (told, deals) in [None, triage.clone()].iter().flat_map(|it| [(it, false), (it, true)])
+        for (tells_triage, deals) in
+            [false, triage.is_some()].into_iter().flat_map(|it| [(it, false), (it, true)])
         {
-            let dealing = deals.then(|| Dealing::new(triage.clone(), told.is_none()));
+            let dealing = deals.then(|| Dealing::new(!tells_triage));
+            let bytes_max = limits.alert_bytes_max;
             let source =
-                Source::new(service.clone(), told.clone(), dealing, limits.alert_bytes_max);
-            sources.insert((told.is_some(), deals), source);
+                Source::new(service.clone(), (triage.clone(), tells_triage), dealing, bytes_max);
+            sources.insert((tells_triage, deals), source);
         }
         Self { sources, compression, followers }
     }
@@ -148,7 +151,9 @@ pub async fn get(
     // The tenants' shares are dealt from whole slices.
     let [selection, rest] =
         if caller.tenant.is_some() { [Selection::ALL, wanted] } else { [wanted, Selection::ALL] };
-    let filter = Filter { warnings, triage, selection: rest, vehicle };
+    let ends = [EventType::GroupEnded, EventType::RouteEnded, EventType::PaceEnded];
+    let resets = triage || types.as_ref().is_none_or(|it| ends.iter().any(|end| it.contains(end)));
+    let filter = Filter { warnings, triage, resets, selection: rest, vehicle };
     let source = api.feed.sources.get(&(triage, caller.tenant.is_some()));
     let source = source.ok_or_else(|| ApiError::bad_request("this node has no triage"))?;
     let first_step = async {

@@ -11,7 +11,7 @@ use convoy_service::wire::{Cursor, Progress, WAY_ON};
 use convoy_service::{Result, ServiceError};
 
 use super::body::Run;
-use super::rendered::{Framing, Name, Rendered};
+use super::rendered::{Framing, Name, Rendered, Role};
 use super::selection::Selection;
 use super::source::{Fetch, Form, Page, Source};
 use crate::{Stopping, Tenant};
@@ -22,6 +22,8 @@ pub struct Filter {
     /// Without either of these, a slice ends before its warnings.
     pub warnings: bool,
     pub triage: bool,
+    /// A reader that is told of no end holds nothing, and would take restated starts for news.
+    pub resets: bool,
     pub vehicle: Option<Name>,
 }
 
@@ -36,7 +38,9 @@ impl Filter {
         let class = &slice.classes[at];
         (self.warnings || class.event_type != Some(EventType::GroupForming))
             && self.selection.has(slice.indexes[at] as usize, class.event_type, class.kind)
-            && self.vehicle.is_none_or(|vehicle| class.vehicles.contains(&vehicle))
+            && (self.resets || class.role == Role::News)
+            && (class.role == Role::Reset
+                || self.vehicle.is_none_or(|vehicle| class.vehicles.contains(&vehicle)))
     }
 }
 
@@ -72,7 +76,7 @@ pub struct Span {
 
 /// What a reader may see of a slice.
 fn share(slice: &Arc<Rendered>, tenant: Option<&Tenant>) -> Option<Arc<Rendered>> {
-    tenant.map_or(Some(slice), |it| slice.shares.get(it.as_str())).cloned()
+    tenant.map_or(Some(slice), |it| slice.share(it)).cloned()
 }
 
 impl Reader {
@@ -93,12 +97,20 @@ impl Reader {
         // Another node may have taken the reader further than this one has come.
         let ahead = self.cursor.filter(|cursor| cursor.through() >= page.through);
         let next = stop.or(ahead).unwrap_or(Cursor::after_slice(page.through));
-        self.cursor = Some(next);
+        let before = self.cursor.replace(next);
+        let lost_from = before.and_then(|it| page.losses.unmended_from(it.through(), next.slice));
         let published = self.known_published.unwrap_or(page.published).max(page.published);
         let published_slice_end = rfc3339(self.settings.end_of(published));
         let groups_restarted = page.losses.restart_by(next.through());
         let group_restarts = page.losses.restarts;
-        Ok(Progress { next, published, published_slice_end, groups_restarted, group_restarts })
+        Ok(Progress {
+            next,
+            published,
+            published_slice_end,
+            groups_restarted,
+            group_restarts,
+            lost_from,
+        })
     }
 
     /// A cursor within a slice says nothing of what has been read, once that slice is numbered anew.
@@ -147,7 +159,7 @@ impl Reader {
     /// Adds a slice's unread events that pass the filter. If room runs out, says where.
     fn take(&mut self, slice: &Arc<Rendered>, room: &mut usize) -> Option<Cursor> {
         let read = self.cursor.filter(|cursor| cursor.slice == slice.slice).and_then(|it| it.index);
-        let count = if self.filter.warnings || self.filter.triage {
+        let count = if self.filter.warnings || self.filter.triage || slice.has_reset() {
             slice.classes.len()
         } else {
             slice.warnings_from
@@ -195,7 +207,8 @@ impl Reader {
                 none.insert(share(&slice, self.tenant.as_ref()).expect("it renders as before"))
             }
         };
-        let run = if self.filter.is_none() {
+        // The warnings lie between a slice's other events and its reset.
+        let run = if self.filter.is_none() && !rendered.has_reset() {
             rendered.take(&mut span.bytes)
         } else {
             rendered.take_passing(&mut span.bytes, |at| self.filter.passes(rendered, at))

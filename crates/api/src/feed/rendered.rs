@@ -10,12 +10,14 @@ use bytes::Bytes;
 use convoy_core::{
     Event, EventType, EventWriter, GroupChange, GroupEvent, Kind, Settings, Slice, SliceEvents,
 };
-use convoy_service::wire::Cursor;
-use convoy_triage::Entry;
+use convoy_service::wire::{Cursor, Reset};
+use convoy_triage::{Entry, Line};
 
 use super::body::{Run, SharedFrame};
+use super::reset::ANY_TENANT;
 use super::shares::Lines;
 use super::source::Form;
+use crate::Tenant;
 
 /// A block is the unit of compression. Each is an allocation of its own, so a connection that is
 /// stuck in one keeps no more of the slice.
@@ -43,9 +45,19 @@ impl Name {
     }
 }
 
+/// See [`super::reset`].
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Role {
+    #[default]
+    News,
+    Reset,
+    Restated,
+}
+
 /// All that a filter looks at.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Class {
+    pub role: Role,
     pub vehicles: Box<[Name]>,
     /// Those of triage have none.
     pub event_type: Option<EventType>,
@@ -65,7 +77,14 @@ impl Class {
             Event::Group(GroupEvent { change: GroupChange::Changed { was, .. }, .. }) => Some(*was),
             _ => kind,
         };
-        Self { vehicles, event_type: Some(event.event_type()), kind, was, is_last: false }
+        Self { vehicles, event_type: Some(event.event_type()), kind, was, ..Self::default() }
+    }
+
+    pub fn of_line(line: &Line) -> Self {
+        Self {
+            vehicles: line.vehicles().map(|vehicle| Name::of(vehicle)).collect(),
+            ..Self::default()
+        }
     }
 }
 
@@ -86,11 +105,11 @@ pub struct Rendered {
     pub classes: Vec<Class>,
     /// Where each event starts, and where the last one ends.
     pub offsets: Vec<usize>,
-    /// The place of the first warning, or the count of events if there is none.
+    /// The place of the first event that follows those which every reader gets.
     pub warnings_from: usize,
     pub size_bytes: usize,
     /// In the tenants' feed, the slice as each of them sees it. It then has no events itself.
-    pub shares: HashMap<String, Arc<Rendered>>,
+    shares: HashMap<String, Arc<Rendered>>,
     blocks: Vec<(Bytes, SharedFrame)>,
 }
 
@@ -98,7 +117,7 @@ impl Rendered {
     pub fn new(
         settings: &Settings,
         events: &SliceEvents,
-        entries: &[Entry],
+        (entries, reset): (&[Entry], Lines),
         first_index: u32,
         Form { framing, selection, .. }: Form,
     ) -> Self {
@@ -113,52 +132,81 @@ impl Rendered {
             }
             let line = &lines[index - events.events.len()];
             line.write(bytes);
-            let vehicles = line.vehicles().map(|vehicle| Name::of(vehicle)).collect();
-            Class { vehicles, ..Class::default() }
+            Class::of_line(line)
         };
         let is_selected = |&index: &usize| {
             let event = events.events.get(index);
             selection.has(first + index, event.map(Event::event_type), event.and_then(kind_of))
         };
         let indexes = (0..count).filter(is_selected).map(|index| index as u32).collect();
+        let mut reset = Vec::from_iter((Reset::INDEX..).zip(reset));
+        reset.retain(|(index, (class, _))| {
+            selection.has(first + *index as usize, class.event_type, class.kind)
+        });
         Self::frame(
             (slice, first_index),
             framing,
             (events.without_warnings().len(), indexes),
             write,
+            reset,
         )
     }
 
     pub fn of_shares(
         start: (Slice, u32),
         framing: Framing,
-        shares: HashMap<String, Lines>,
+        mut shares: HashMap<String, Lines>,
+        resets: HashMap<String, Lines>,
     ) -> Self {
-        let render = |lines: Lines| {
+        let render = |lines: Lines, reset: Option<&Lines>| {
             let is_plain =
                 |it: &Class| it.event_type.is_some_and(|it| it != EventType::GroupForming);
             let counts =
                 (lines.partition_point(|it| is_plain(&it.0)), (0..lines.len() as u32).collect());
             let mut lines = lines.into_iter();
-            Self::frame(start, framing, counts, |_, bytes| {
+            let write = |_, bytes: &mut Vec<u8>| {
                 let (class, line) = lines.next().expect("they were counted");
                 bytes.extend(line);
                 class
-            })
+            };
+            let reset = (Reset::INDEX..).zip(reset.into_iter().flatten().cloned()).collect();
+            Self::frame(start, framing, counts, write, reset)
         };
-        let shares =
-            HashMap::from_iter(shares.into_iter().map(|(who, it)| (who, Arc::new(render(it)))));
+        resets.keys().for_each(|tenant| _ = shares.entry(tenant.clone()).or_default());
+        let shares = HashMap::from_iter(shares.into_iter().map(|(tenant, lines)| {
+            let rendered = render(lines, resets.get(&tenant).or(resets.get(ANY_TENANT)));
+            (tenant, Arc::new(rendered))
+        }));
         let size_bytes = shares.values().map(|it| it.size_bytes).sum();
-        Self { shares, size_bytes, ..render(Vec::new()) }
+        Self { shares, size_bytes, ..render(Vec::new(), None) }
+    }
+
+    pub fn share(&self, tenant: &Tenant) -> Option<&Arc<Self>> {
+        self.shares.get(tenant.as_str()).or(self.shares.get(ANY_TENANT))
+    }
+
+    /// Whether it ends with any part of a reset.
+    pub fn has_reset(&self) -> bool {
+        self.classes.last().is_some_and(|class| class.role != Role::News)
     }
 
     /// Its other arguments count the events from 0.
     fn frame(
         (slice, first_index): (Slice, u32),
         framing: Framing,
-        (first_warning, indexes): (usize, Vec<u32>),
-        mut write: impl FnMut(usize, &mut Vec<u8>) -> Class,
+        (first_warning, mut indexes): (usize, Vec<u32>),
+        mut write_news: impl FnMut(usize, &mut Vec<u8>) -> Class,
+        reset: Vec<(u32, (Class, Vec<u8>))>,
     ) -> Self {
+        indexes.extend(reset.iter().map(|(index, _)| index));
+        let mut reset = reset.into_iter().peekable();
+        let mut write = |index: u32, bytes: &mut Vec<u8>| {
+            let Some((_, (class, line))) = reset.next_if(|it| it.0 == index) else {
+                return write_news(index as usize, bytes);
+            };
+            bytes.extend(line);
+            class
+        };
         let count = indexes.len();
         let warnings_from = indexes.partition_point(|&index| (index as usize) < first_warning);
         let (mut blocks, mut bytes) = (Vec::new(), Vec::new());
@@ -172,7 +220,7 @@ impl Rendered {
                     write!(bytes, "id: {id}\ndata: ").expect("a Vec takes every write");
                 }
             }
-            classes.push(write(index as usize, &mut bytes));
+            classes.push(write(index, &mut bytes));
             if framing == Framing::Stream {
                 bytes.extend_from_slice(b"\n\n");
             }

@@ -51,7 +51,7 @@ impl<'a> Dealer<'a> {
     pub fn deal(
         (settings, secret, first_index): (&'a Settings, &'a [u8], u32),
         events: &SliceEvents,
-        Notes { entries, visits }: &'a Notes,
+        Notes { entries, visits, .. }: &'a Notes,
         roster: &mut Roster,
     ) -> HashMap<String, Lines> {
         let visits = visits.iter().map(|it| (&it.group, it)).collect();
@@ -280,7 +280,7 @@ mod tests {
         let shares = Dealer::deal(
             (&Settings::default(), b"", 0),
             &events,
-            &Notes { entries: vec![entry], visits: Vec::new() },
+            &Notes { entries: vec![entry], ..Notes::default() },
             &mut Roster::default(),
         );
         serde_json::from_slice(&shares["a"][0].1).unwrap()

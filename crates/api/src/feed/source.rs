@@ -20,9 +20,10 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::rendered::{Framing, Rendered};
+use super::reset::Restatement;
 use super::selection::Selection;
 use super::shares::Dealer;
-use super::tenants::Dealing;
+use super::tenants::{Dealing, needs_visits};
 use crate::limits::Lane;
 use crate::pieces::Evicted;
 
@@ -77,6 +78,8 @@ pub struct Fetch {
 pub struct Notes {
     pub entries: Vec<Entry>,
     pub visits: Vec<Visit>,
+    /// In the slice of a reset, the alerts that are open after it.
+    pub restated: Vec<Entry>,
 }
 
 #[derive(Default)]
@@ -109,6 +112,8 @@ type Flight = WeakShared<BoxFuture<'static, Result<Page>>>;
 pub struct Source {
     pub(super) service: Arc<dyn Service>,
     triage: Option<Arc<dyn TriageFeed>>,
+    /// Whether its readers get triage's events, and so wait for them.
+    tells_triage: bool,
     /// If this is the tenants' feed.
     pub(super) dealing: Option<Dealing>,
     flights: Mutex<HashMap<Fetch, Flight>>,
@@ -124,13 +129,14 @@ pub struct Source {
 impl Source {
     pub fn new(
         service: Arc<dyn Service>,
-        triage: Option<Arc<dyn TriageFeed>>,
+        (triage, tells_triage): (Option<Arc<dyn TriageFeed>>, bool),
         dealing: Option<Dealing>,
         cache_bytes_max: usize,
     ) -> Arc<Self> {
         Arc::new(Self {
             service,
             triage,
+            tells_triage,
             dealing,
             flights: Mutex::default(),
             cache: Mutex::new(Cache {
@@ -215,13 +221,13 @@ impl Source {
         self.note_published(page.published);
         self.cache.lock().learn(&page.losses);
         let (mut entries, mut through) = (BTreeMap::new(), page.through);
-        let for_visits = self.dealing.as_ref().and_then(|it| it.triage_for(&page.slices));
-        if let Some(triage) = self.triage.as_ref().or(for_visits).filter(|_| after < Some(through))
+        let needs_triage =
+            self.tells_triage || (self.dealing.is_some() && needs_visits(&page.slices));
+        if let Some(triage) = self.triage.as_ref().filter(|_| needs_triage && after < Some(through))
         {
             let after = self.or_oldest(after).await?;
             let (began, mut triaged) = (Instant::now(), triage.page(after, through).await?);
-            while self.triage.is_none() && triaged.through <= after && began.elapsed() < VISITS_WAIT
-            {
+            while !self.tells_triage && triaged.through <= after && began.elapsed() < VISITS_WAIT {
                 triaged = triage.page(after, through).await?;
             }
             (entries, through) = (triaged.slices, triaged.through);
@@ -232,8 +238,11 @@ impl Source {
                 }
                 is_lost = true;
             }
-            if self.triage.is_none() {
-                entries.values_mut().for_each(|it| it.entries.clear());
+            if !self.tells_triage {
+                for notes in entries.values_mut() {
+                    *notes =
+                        Notes { visits: std::mem::take(&mut notes.visits), ..Notes::default() };
+                }
             }
         }
         if let Some(after) = after.filter(|_| form.is_remains && !is_lost) {
@@ -241,7 +250,12 @@ impl Source {
             through = through.min(after + 1);
         }
         let mut all = BTreeMap::from_iter(page.slices.into_iter().map(|it| (it.slice, it)));
-        for &slice in entries.keys() {
+        let mut resets = Vec::from_iter(page.losses.resets.iter().map(|reset| reset.slice));
+        if !resets.is_empty() {
+            let after = self.or_oldest(after).await?;
+            resets.retain(|slice| *slice > after);
+        }
+        for slice in entries.keys().copied().chain(resets) {
             all.entry(slice).or_insert_with(|| Arc::new(SliceEvents { slice, events: Vec::new() }));
         }
         all.retain(|slice, _| *slice <= through);
@@ -256,10 +270,9 @@ impl Source {
         }
         let mut slices = Vec::with_capacity(all.len());
         for (slice, events) in all {
-            let entries = entries.remove(&slice).unwrap_or_default().entries;
-            let first_index = form.first_index(&page.losses, slice);
+            let notes = entries.remove(&slice).unwrap_or_default();
             slices.push(
-                self.render(events, entries, first_index, form, slice == page.published).await?,
+                self.render(events, notes, &page.losses, form, slice == page.published).await?,
             );
         }
         Ok(Page { slices, through, published: page.published, losses: page.losses })
@@ -280,7 +293,7 @@ impl Source {
         wait: Duration,
         form: Form,
     ) -> Result<(FeedPage, bool)> {
-        match (self.service.feed(after, wait).await, &self.triage) {
+        match (self.service.feed(after, wait).await, self.told()) {
             (Err(ServiceError::Rejected(loss)), Some(triage)) => {
                 let after = self.or_oldest(after).await?;
                 if !form.is_remains {
@@ -307,8 +320,10 @@ impl Source {
         }
         let (charter, secret) = (self.service.charter()?, dealing.secret(&*self.service).await?);
         // A roster that was carried from before a loss has groups that a stored one lacks.
-        let is_past_losses = |after: &Slice| page.losses.restarts.last() <= Some(after);
-        let mut known = match after.zip(self.triage.as_ref()).filter(|_| form.is_remains) {
+        let is_past_losses = |after: &Slice| {
+            page.losses.restarts.last() <= Some(after) && page.losses.reset_after(*after).is_none()
+        };
+        let mut known = match after.zip(self.told()).filter(|_| form.is_remains) {
             Some((after, triage)) => Some(triage.likely_groups(after).await?),
             None => after.filter(is_past_losses).and_then(|after| dealing.take_roster(after)),
         };
@@ -316,10 +331,12 @@ impl Source {
             let mut roster = match known.take() {
                 Some(roster) => roster,
                 None if slice <= charter.first_slice => Arc::default(),
-                None => dealing.groups(&*self.service, slice - 1).await?,
+                None => self.groups(slice - 1).await?,
             };
             let (settings, secret) = (charter.settings, secret.clone());
-            let entries = entries.remove(&slice).unwrap_or_default();
+            let mut entries = entries.remove(&slice).unwrap_or_default();
+            let restated = std::mem::take(&mut entries.restated);
+            let reset = self.restatement(slice, restated, &page.losses, form).await?;
             let (first_index, lost) = (
                 form.first_index(&page.losses, slice),
                 self.lost_groups(&page.losses, slice).await?,
@@ -332,7 +349,16 @@ impl Source {
                     &entries,
                     Arc::make_mut(&mut roster),
                 );
-                (Arc::new(Rendered::of_shares((slice, first_index), form.framing, shares)), roster)
+                let resets = reset.map(|it| it.shares(&settings, &secret)).unwrap_or_default();
+                (
+                    Arc::new(Rendered::of_shares(
+                        (slice, first_index),
+                        form.framing,
+                        shares,
+                        resets,
+                    )),
+                    roster,
+                )
             };
             let lane = if slice == page.published { &self.head_lane } else { &self.backlog_lane };
             let (rendered, roster) = lane.run(job).await;
@@ -346,8 +372,37 @@ impl Source {
         Ok(page)
     }
 
+    /// Triage, if its events are told.
+    fn told(&self) -> Option<&Arc<dyn TriageFeed>> {
+        self.triage.as_ref().filter(|_| self.tells_triage)
+    }
+
+    async fn groups(&self, slice: Slice) -> Result<Arc<Roster>> {
+        match (self.service.groups(Some(slice)).await, &self.triage) {
+            (Err(ServiceError::Rejected(_)), Some(triage)) => triage.groups(slice).await,
+            (found, _) => Ok(found?.1),
+        }
+    }
+
+    /// What is open after a slice, if that has a reset.
+    async fn restatement(
+        &self,
+        slice: Slice,
+        alerts: Vec<Entry>,
+        losses: &Losses,
+        form: Form,
+    ) -> Result<Option<Restatement>> {
+        let Some(reset) = losses.reset_at(slice) else { return Ok(None) };
+        let groups = match &self.triage {
+            Some(triage) => triage.likely_groups(slice).await?,
+            None => self.groups(slice).await?,
+        };
+        let open = (Arc::unwrap_or_clone(groups), self.service.open_episodes(slice).await?, alerts);
+        Ok(Some(Restatement::new(reset, form.first_index(losses, slice), open)))
+    }
+
     async fn lost_groups(&self, losses: &Losses, slice: Slice) -> Result<Roster> {
-        match self.triage.as_ref().filter(|_| losses.restarts.contains(&slice)) {
+        match self.told().filter(|_| losses.restarts.contains(&slice)) {
             Some(triage) => triage.lost_groups(slice).await,
             None => Ok(Roster::default()),
         }
@@ -356,21 +411,29 @@ impl Source {
     async fn render(
         self: &Arc<Self>,
         events: Arc<SliceEvents>,
-        entries: Vec<Entry>,
-        first_index: u32,
+        Notes { entries, restated, .. }: Notes,
+        losses: &Losses,
         form: Form,
         at_head: bool,
     ) -> Result<Arc<Rendered>> {
+        let first_index = form.first_index(losses, events.slice);
         let is_alike = move |it: &Arc<Rendered>| it.first_index == first_index;
         if let Some(rendered) = self.cached(events.slice, form).filter(is_alike) {
             return Ok(rendered);
         }
         let (source, settings) = (self.clone(), self.service.charter()?.settings);
+        let reset = self.restatement(events.slice, restated, losses, form).await?;
         // The job ahead of this one in the lane may be for the same slice.
         let job = move || {
             source.cached(events.slice, form).filter(is_alike).unwrap_or_else(|| {
-                let rendered =
-                    Arc::new(Rendered::new(&settings, &events, &entries, first_index, form));
+                let reset = reset.map(|it| it.lines(&settings)).unwrap_or_default();
+                let rendered = Arc::new(Rendered::new(
+                    &settings,
+                    &events,
+                    (&entries, reset),
+                    first_index,
+                    form,
+                ));
                 source.cache.lock().put(form, rendered.clone());
                 rendered
             })
@@ -406,14 +469,16 @@ struct Cache {
     bytes: usize,
     bytes_max: usize,
     evicted: Evicted<Rendered>,
-    /// Those of the first page that told of the latest restart.
+    /// Those of the first page that told of the latest restart or reset.
     losses: Losses,
 }
 
 impl Cache {
     /// Drops all that was rendered before a loss.
     fn learn(&mut self, losses: &Losses) {
-        if losses.restarts.last() > self.losses.restarts.last() {
+        if losses.restarts.last() > self.losses.restarts.last()
+            || losses.resets != self.losses.resets
+        {
             (self.losses, self.bytes) = (losses.clone(), 0);
             self.slices.clear();
         }

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use convoy_core::{Event, EventType, GroupChange, GroupEvent, Kind, Roster, Slice, SliceEvents};
 use convoy_service::wire::Cursor;
-use convoy_service::{Result, Service, ServiceError};
+use convoy_service::{Result, Service};
 use convoy_triage::Entry;
 use parking_lot::Mutex;
 
-use super::rendered::{Class, Framing};
+use super::rendered::{Class, Framing, Role};
 use super::restart;
 use super::selection::Selection;
 use super::shares::Dealer;
@@ -24,27 +24,25 @@ const ROSTERS_KEPT: usize = 3;
 #[derive(Default)]
 pub struct Dealing {
     aliases: Aliases,
-    triage: Option<Arc<dyn TriageFeed>>,
     /// If its readers go on without lost notes of triage, the slices in which they have.
     lost: Option<Mutex<Vec<RangeInclusive<Slice>>>>,
     /// The rosters at which recent pages have ended, the latest page first.
     rosters: Mutex<VecDeque<(Slice, Arc<Roster>)>>,
 }
 
-impl Dealing {
-    pub fn new(triage: Option<Arc<dyn TriageFeed>>, steps_over_losses: bool) -> Self {
-        Self { triage, lost: steps_over_losses.then(Mutex::default), ..Self::default() }
-    }
+/// Whether a tenant may return to a group in these slices. Other events need not wait for triage.
+pub fn needs_visits(slices: &[Arc<SliceEvents>]) -> bool {
+    slices.iter().flat_map(|it| &it.events).any(|event| match event {
+        Event::Group(GroupEvent { change: GroupChange::Changed { joined, .. }, .. }) => {
+            joined.iter().any(|it| Tenant::name_in(it).is_some())
+        }
+        _ => false,
+    })
+}
 
-    /// Triage, if a tenant may return to a group in these slices. Other events need not wait for it.
-    pub fn triage_for(&self, slices: &[Arc<SliceEvents>]) -> Option<&Arc<dyn TriageFeed>> {
-        let has_arrival = |event: &Event| match event {
-            Event::Group(GroupEvent { change: GroupChange::Changed { joined, .. }, .. }) => {
-                joined.iter().any(|it| Tenant::name_in(it).is_some())
-            }
-            _ => false,
-        };
-        self.triage.as_ref().filter(|_| slices.iter().flat_map(|it| &it.events).any(has_arrival))
+impl Dealing {
+    pub fn new(steps_over_losses: bool) -> Self {
+        Self { lost: steps_over_losses.then(Mutex::default), ..Self::default() }
     }
 
     pub fn steps_over(&self, slices: RangeInclusive<Slice>) -> bool {
@@ -60,13 +58,6 @@ impl Dealing {
         lost.map_or(0, |lost| {
             slices.filter(|at| lost.iter().any(|it| it.contains(at))).count() as i64
         })
-    }
-
-    pub async fn groups(&self, service: &dyn Service, slice: Slice) -> Result<Arc<Roster>> {
-        match (service.groups(Some(slice)).await, &self.triage) {
-            (Err(ServiceError::Rejected(_)), Some(triage)) => triage.groups(slice).await,
-            (found, _) => Ok(found?.1),
-        }
     }
 
     pub async fn secret(&self, service: &dyn Service) -> Result<Bytes> {
@@ -94,6 +85,15 @@ pub struct TenantEvent {
     pub was: Option<Kind>,
     /// Whether its group ends, or the tenant's last vehicle leaves it.
     pub is_last: bool,
+    /// If it only restates a start after the cluster has gone back, the first slice that was lost.
+    pub lost_from: Option<Slice>,
+}
+
+impl TenantEvent {
+    /// One that is of no vehicle.
+    pub fn notice(cursor: Cursor, json: Bytes) -> Self {
+        Self { cursor, json, kind: None, was: None, is_last: false, lost_from: None }
+    }
 }
 
 pub struct TenantPage {
@@ -109,21 +109,20 @@ pub struct TenantFeed(Arc<Source>);
 impl TenantFeed {
     pub fn new(service: Arc<dyn Service>, triage: Arc<dyn TriageFeed>) -> Self {
         let bytes_max = Limits::default().alert_bytes_max;
-        let dealing = Dealing::new(Some(triage.clone()), true);
-        Self(Source::new(service, Some(triage), Some(dealing), bytes_max))
+        Self(Source::new(service, (Some(triage), true), Some(Dealing::new(true)), bytes_max))
     }
 
     /// By tenant, the events that entries of single vehicles make. Their indexes mean nothing.
     pub fn deal(&self, entries: Vec<Entry>) -> Result<HashMap<String, Vec<Vec<u8>>>> {
         let (settings, notes) =
-            (self.0.service.charter()?.settings, Notes { entries, visits: Vec::new() });
+            (self.0.service.charter()?.settings, Notes { entries, ..Notes::default() });
         let none = SliceEvents { slice: 0, events: Vec::new() };
         let shares = Dealer::deal((&settings, &[], 0), &none, &notes, &mut Roster::default());
         let events = |lines: Vec<(Class, _)>| lines.into_iter().map(|it| it.1).collect();
         Ok(shares.into_iter().map(|(tenant, lines)| (tenant, events(lines))).collect())
     }
 
-    /// Waits some seconds for slices after a cursor. Gives a tenant's events in them, but for warnings.
+    /// Waits some seconds for slices after a cursor. Gives a tenant's events in them, but for warnings and `alerts.reset`.
     pub async fn page(&self, tenant: &Tenant, after: Cursor) -> Result<TenantPage> {
         let fetch = Fetch {
             after: Some(after.through()),
@@ -135,15 +134,18 @@ impl TenantFeed {
             waits: true,
         };
         let (page, mut events) = (self.0.page(fetch).await?, Vec::new());
-        for share in page.slices.iter().filter_map(|it| it.shares.get(tenant.as_str())) {
+        for share in page.slices.iter().filter_map(|it| it.share(tenant)) {
+            let went_back = page.losses.reset_at(share.slice).and_then(|reset| reset.lost_from);
             for (index, class) in share.classes.iter().enumerate() {
                 let cursor = Cursor { slice: share.slice, index: Some(share.indexes[index]) };
+                let lost_from = went_back.filter(|_| class.role == Role::Restated);
                 if (cursor.slice > after.slice || cursor.index > after.index)
                     && class.event_type != Some(EventType::GroupForming)
+                    && (class.role == Role::News || lost_from.is_some())
                 {
                     let json = share.event(index).slice(",".len()..);
                     let &Class { kind, was, is_last, .. } = class;
-                    events.push(TenantEvent { cursor, json, kind, was, is_last });
+                    events.push(TenantEvent { cursor, json, kind, was, is_last, lost_from });
                 }
             }
         }
@@ -152,8 +154,7 @@ impl TenantFeed {
             let data = restart::data(&self.0.service.charter()?.settings, &page.losses, slice);
             let place = events.partition_point(|it| it.cursor.slice <= slice);
             let (cursor, json) = (Cursor::after_slice(slice), data.to_string().into());
-            events
-                .insert(place, TenantEvent { cursor, json, kind: None, was: None, is_last: false });
+            events.insert(place, TenantEvent::notice(cursor, json));
         }
         let lost_slices = match after.is_in_remains() {
             true => page.through - after.through(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use convoy_client::{AlertPage, AlertQuery, Client, ClientError, Start};
-use convoy_service::wire::{Cursor, WAY_ON};
+use convoy_service::wire::{Cursor, Reset, WAY_ON};
 use krafka::Record;
 use krafka::consumer::{OffsetAndMetadata, TopicPartition};
 use krafka::producer::Producer;
@@ -82,8 +82,7 @@ async fn copy(
         (AlertQuery { start, triage: true, ..AlertQuery::default() }, Patience::default());
     loop {
         let page = next_page(cluster, &mut query).await?;
-        let records = page.events().map(|event| record(topic, event));
-        publish(producer, &records.collect::<Result<Vec<_>>>()?).await?;
+        publish(producer, &records(producer, topic, &page).await?).await?;
         let place = OffsetAndMetadata::new(page.next.through());
         // If this fails, the next page's commit covers it.
         patience.bear(member.consumer().commit_offsets([(&partition, place)]).await).await?;
@@ -115,13 +114,30 @@ fn way_on(error: &ClientError) -> Option<Start> {
     Some(Start::After(message.rsplit_once(WAY_ON)?.1.parse().ok()?))
 }
 
-/// The key is the incident's ID, so its events stay in one partition, in order.
-fn record(topic: &str, event: &str) -> Result<Record> {
-    #[derive(serde::Deserialize)]
-    struct Named {
-        id: String,
+#[derive(serde::Deserialize)]
+struct Named {
+    id: String,
+    r#type: String,
+}
+
+/// A reset bears on every incident, so each partition gets it.
+async fn records(producer: &Producer, topic: &str, page: &AlertPage) -> Result<Vec<Record>> {
+    let mut records = Vec::new();
+    for event in page.events() {
+        let named: Named = serde_json::from_str(event)?;
+        let record = record(topic, named.id, event)?;
+        if named.r#type == Reset::TYPE {
+            let partitions = persist(async || producer.partitions_for(topic).await).await?;
+            records.extend(partitions.iter().map(|it| record.clone().partition(it.partition)));
+        } else {
+            records.push(record);
+        }
     }
-    let Named { id } = serde_json::from_str(event)?;
+    Ok(records)
+}
+
+/// The key is the incident's ID, so its events stay in one partition, in order.
+fn record(topic: &str, id: String, event: &str) -> Result<Record> {
     if event.len() <= EVENT_BYTES_MAX {
         return Ok(Record::new(topic, event.to_owned()).key(id));
     }
@@ -178,7 +194,7 @@ mod tests {
     #[test]
     fn an_event_that_no_broker_would_take_is_abridged() {
         let event = json!({"id": "1-a", "size": 99_000, "vehicles": vec!["truck-12345"; 99_000]});
-        let record = record("t", &event.to_string()).unwrap();
+        let record = record("t", "1-a".into(), &event.to_string()).unwrap();
         let sent: Value = serde_json::from_str(record.value_str().unwrap()).unwrap();
         assert_eq!((record.key_str(), &sent["size"]), (Some("1-a"), &event["size"]));
         assert!(sent["abridged"] == true && record.estimated_size() < EVENT_BYTES_MAX);

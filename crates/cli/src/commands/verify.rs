@@ -494,7 +494,9 @@ impl<'a> Feed<'a> {
         for event in page.events() {
             let key: Key = serde_json::from_str(event).context("an event has no slice")?;
             self.digests.add(key.slice, event);
-            self.lines.push_back((key, event.to_owned()));
+            if !convoy_service::wire::Reset::has_index(key.index) {
+                self.lines.push_back((key, event.to_owned()));
+            }
         }
         self.through = page.next.through();
         Ok(())

@@ -168,6 +168,8 @@ impl Driver {
             // A cluster that has been stopped for months publishes millions of empty slices.
             let empty = slices.peek().map_or(through, |it| through.min(it.slice - 1));
             let empty = self.alarms.next_slice().map_or(empty, |it| empty.min(it - 1));
+            let reset = page.losses.reset_after(machine.slice());
+            let empty = reset.map_or(empty, |reset| empty.min(reset - 1));
             let needs_fixes = watches || machine.is_guarding();
             let empty = if needs_fixes { self.empty_through.min(Some(empty)) } else { Some(empty) };
             // New rules may begin the guard of a vehicle that is dark, so their first slice is taken.
@@ -202,6 +204,9 @@ impl Driver {
             (machine, entries) = self.take(machine, &charter, events, rules.clone()).await?;
             found.extend(entries.into_iter().map(Note::Entry));
             found.extend(machine.visits().iter().cloned().map(Note::Visit));
+            if reset == Some(slice) {
+                found.extend(machine.open_entries().map(Note::Restated));
+            }
             if began.elapsed() > COMMIT_GAP {
                 break;
             }

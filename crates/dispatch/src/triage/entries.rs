@@ -10,19 +10,22 @@ use serde::{Deserialize, Serialize};
 use crate::ledger::{self, Found, hour_of};
 use crate::store;
 
-/// The first byte of a visit, by which the readers of assessments pass over it.
+/// The first bytes of the other notes, by which the readers of assessments pass over them.
 const VISIT: &[u8] = &[2];
+const RESTATED: &[u8] = &[3];
 
 /// What the ledger holds.
 pub enum Note {
     Entry(Entry),
     Visit(Visit),
+    /// An alert that is open after the slice of a reset. Only the feed tells of it.
+    Restated(Entry),
 }
 
 impl Note {
     pub fn slice(&self) -> Slice {
         match self {
-            Self::Entry(entry) => entry.assessment.slice,
+            Self::Entry(entry) | Self::Restated(entry) => entry.assessment.slice,
             Self::Visit(visit) => visit.slice,
         }
     }
@@ -32,23 +35,20 @@ impl Note {
     }
 
     pub fn encode(self, settings: &Settings) -> LedgerEntry {
-        match self {
-            Self::Entry(entry) => encode(settings, entry),
-            Self::Visit(visit) => {
-                let value = [VISIT, &store::to_bytes(&visit)].concat().into();
-                LedgerEntry {
-                    hour: Some(hour_of(settings, visit.slice)),
-                    key: String::new(),
-                    value,
-                }
-            }
-        }
+        let hour = Some(hour_of(settings, self.slice()));
+        let value = match self {
+            Self::Entry(entry) => return encode(settings, entry),
+            Self::Visit(visit) => [VISIT, &store::to_bytes(&visit)].concat(),
+            Self::Restated(entry) => [RESTATED, &store::to_bytes(&entry)].concat(),
+        };
+        LedgerEntry { hour, key: String::new(), value: value.into() }
     }
 
     pub fn decode(entry: &LedgerEntry) -> Option<Self> {
-        match entry.value.strip_prefix(VISIT) {
-            Some(visit) => store::from_bytes(visit).map(Self::Visit),
-            None => store::from_bytes::<Entered>(&entry.value)?.entry().map(Self::Entry),
+        match entry.value.split_at_checked(1)? {
+            (VISIT, visit) => store::from_bytes(visit).map(Self::Visit),
+            (RESTATED, restated) => store::from_bytes(restated).map(Self::Restated),
+            _ => store::from_bytes::<Entered>(&entry.value)?.entry().map(Self::Entry),
         }
     }
 }

@@ -87,6 +87,7 @@ impl Dispatch {
                     match note {
                         Note::Entry(entry) => notes.entries.push(entry),
                         Note::Visit(visit) => notes.visits.push(visit),
+                        Note::Restated(entry) => notes.restated.push(entry),
                     }
                 }
                 mark = number;

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::assessed::Latest;
 use super::memory::Entry;
 use super::policy::Notice;
-use super::voided;
+use super::{restated, voided};
 use crate::rules::Rules;
 use crate::triage::ranking::Ranking;
 use convoy_triage::{Assessment, Bygone, Silence};
@@ -184,6 +184,15 @@ impl Writer<'_> {
         let key = format!("e{:016x}", xxh3_64(incident.to_string().as_bytes()));
         let ranking = self.assessed.get(&incident).map(|it| self.ranking(it, true));
         self.message(incident, (slice, key), data, ranking)
+    }
+
+    /// A start that a reset in slice `now` has sent again, since the slices from `lost_from` on are gone.
+    pub fn of_restated(&self, [lost_from, now]: [Slice; 2], start: &Event) -> Message {
+        let mut data = self.data(now, start, &Vec::from_iter(start.vehicles().cloned()));
+        let (incident, key) = (IncidentId::of(start), restated::release(&mut data));
+        let ranking = self.assessed.get(&incident).map(|it| self.ranking(it, false));
+        let message = self.message(incident, (now, key), data, ranking);
+        Message { id: (lost_from, message.id.1), sent_in: lost_from, ..message }
     }
 
     pub fn of_restart(&self, losses: &Losses, slice: Slice) -> Message {

@@ -15,6 +15,7 @@ mod message;
 mod policy;
 #[cfg(test)]
 mod policy_tests;
+mod restated;
 mod rosters;
 mod runner;
 mod send;

@@ -21,7 +21,7 @@ use super::message::{Message, Writer};
 use super::policy::{Judge, Notice, members_in};
 use super::rosters::Rosters;
 use super::state::{State, order};
-use super::voided;
+use super::{restated, voided};
 use crate::Dispatch;
 use crate::board::Board;
 use crate::losses::{exact_groups, next_with_groups};
@@ -212,7 +212,8 @@ impl<'a> Runner<'a> {
         }
         let assessed = self.assessed.next_slice(&*self.dispatch.service).await?;
         let restart = self.losses.restarts.iter().copied().find(|it| *it >= next);
-        Ok(assessed.into_iter().chain(restart).fold(limit, Slice::min).max(next))
+        let reset = self.losses.reset_after(next - 1);
+        Ok(assessed.into_iter().chain(restart).chain(reset).fold(limit, Slice::min).max(next))
     }
 
     /// Brings the memory to the cursor, if an admin has moved that back or into another slice.
@@ -343,6 +344,7 @@ impl<'a> Runner<'a> {
             self.state.advance(&memory, Cursor { slice, index: Some(first_index + last as u32) });
         }
         self.end_lost_groups(rules, slice, &mut memory).await?;
+        self.restate(rules, slice, &memory).await?;
         if !memory.held.is_empty() {
             let (held, roster) =
                 (Vec::from_iter(memory.held.keys().cloned()), self.roster(slice).await?);
@@ -363,11 +365,10 @@ impl<'a> Runner<'a> {
 
     /// Tells of each restore that the endpoint passes on its way into this slice.
     async fn void_forgotten(&mut self, rules: &Rules, slice: Slice) -> Result<()> {
-        let ends = [EventType::GroupEnded, EventType::RouteEnded, EventType::PaceEnded];
-        let (types, after) = (&self.endpoint.filter.types, self.state.progress.after);
-        if !types.is_empty() && !ends.iter().any(|it| types.contains(it)) {
+        if !self.is_told_of_ends() {
             return Ok(());
         }
+        let after = self.state.progress.after;
         let writer = Writer { charter: &self.charter, rules, assessed: &self.assessed.latest };
         for first in voided::among(&self.delivery.descent, after.slice + 1..=slice) {
             // What the original foretold of that slice is voided too, and so must be told again.
@@ -415,6 +416,25 @@ impl<'a> Runner<'a> {
         let mut messages =
             Vec::from_iter(ends.chain([writer.of_restart(&self.losses, slice)])).into_iter();
         self.delivery.deliver(&mut self.state, &mut messages).await
+    }
+
+    /// At the reset that follows a restore or a stale copy, delivers the starts that [`restated`] is about.
+    async fn restate(&mut self, rules: &Rules, slice: Slice, memory: &Memory) -> Result<()> {
+        let went_back = self.losses.reset_at(slice).and_then(|reset| reset.lost_from);
+        let Some(lost_from) = went_back.filter(|_| self.is_told_of_ends()) else { return Ok(()) };
+        let roster = self.roster(slice).await?;
+        let episodes = self.dispatch.service.open_episodes(slice).await?;
+        let writer = Writer { charter: &self.charter, rules, assessed: &self.assessed.latest };
+        let parting = restated::parting(&self.delivery.descent, lost_from, slice);
+        let starts = restated::starts(memory, parting, &roster, episodes);
+        let mut messages = starts.iter().map(|start| writer.of_restated([lost_from, slice], start));
+        self.delivery.deliver(&mut self.state, &mut messages).await
+    }
+
+    fn is_told_of_ends(&self) -> bool {
+        let ends = [EventType::GroupEnded, EventType::RouteEnded, EventType::PaceEnded];
+        let types = &self.endpoint.filter.types;
+        types.is_empty() || ends.iter().any(|it| types.contains(it))
     }
 
     /// The groups of the slice that has just been judged.

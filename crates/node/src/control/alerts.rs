@@ -5,6 +5,7 @@
 //! them, so any slice's groups are a short fold away.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -120,7 +121,7 @@ pub struct AlertLog {
     /// The `after` of each filed volume.
     filed: VecDeque<Slice>,
     open: Volume,
-    /// A checkpoint has them at its end. Only the control log lists the restarts.
+    /// A checkpoint has them at its end. Only the control log lists the restarts and the resets.
     #[serde(skip)]
     pub losses: Losses,
     /// In the control log: some log lacks files of earlier slices, which this one may still list.
@@ -128,7 +129,18 @@ pub struct AlertLog {
     pub gone_before: Option<Slice>,
 }
 
+/// [`Losses`] as a checkpoint has them, which is without the resets.
+pub type StoredLosses = (Vec<RangeInclusive<Slice>>, Vec<Slice>);
+
 impl AlertLog {
+    pub fn stored_losses(&self) -> StoredLosses {
+        (self.losses.slices.clone(), self.losses.restarts.clone())
+    }
+
+    pub fn load_losses(&mut self, stored: StoredLosses) {
+        (self.losses.slices, self.losses.restarts) = stored;
+    }
+
     pub fn starting_at(first: Slice) -> Self {
         let open = Volume {
             after: first - 1,

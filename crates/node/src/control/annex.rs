@@ -188,7 +188,7 @@ impl AnnexMachine {
     async fn checkpoint(&self, retained_from: Slice) -> Checkpoint {
         let file_away = move |state: &mut State| {
             let (add_files, remove_files) = state.alerts.file_away(retained_from - 1);
-            let state = encode(&(STATE_VERSION, &*state, &state.alerts.losses));
+            let state = encode(&(STATE_VERSION, &*state, state.alerts.stored_losses()));
             Checkpoint { state, add_files, remove_files, ..Checkpoint::default() }
         };
         change_aside(&self.compute, &self.state, file_away).await
@@ -244,7 +244,7 @@ impl Machine for AnnexMachine {
     async fn restore(&self, state: Bytes, _: Files) -> io::Result<()> {
         let load = move || crate::legacy::with_losses::<State>(STATE_VERSION, &state);
         let (mut state, losses) = self.compute.run(load).await?;
-        state.alerts.losses = losses;
+        state.alerts.load_losses(losses);
         *self.state.lock() = state;
         self.announce();
         Ok(())

@@ -30,11 +30,17 @@ impl Episodes {
             let key = (event.vehicle.clone(), event.event_type >= TripEventType::PaceStarted);
             match event.event_type {
                 TripEventType::RouteStarted | TripEventType::PaceStarted => {
-                    starts.insert(key, TripEvent { explanation: String::new(), ..event })
+                    starts.insert(key, event)
                 }
                 TripEventType::RouteEnded | TripEventType::PaceEnded => starts.remove(&key),
             };
         }
+    }
+
+    /// The starts of those that are open before slice `next`.
+    pub fn open_before(mut self, volume: &Volume, next: Slice) -> Vec<TripEvent> {
+        self.follow(volume, next);
+        self.starts.values().cloned().collect()
     }
 
     /// Each shard's share of those that are open before slice `next`.
@@ -43,7 +49,8 @@ impl Episodes {
         let none = OpenEpisodes { known_from: self.known_from.unwrap_or(next), starts: Vec::new() };
         let mut dealt = vec![none; map.shards()];
         for start in self.starts.values() {
-            dealt[map.shard_of(start.vehicle.as_bytes())].starts.push(start.clone());
+            let start = TripEvent { explanation: String::new(), ..start.clone() };
+            dealt[map.shard_of(start.vehicle.as_bytes())].starts.push(start);
         }
         dealt
     }

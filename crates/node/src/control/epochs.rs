@@ -30,6 +30,7 @@ impl State {
             self.suspend_retention();
         }
         self.epochs.push(Epoch { id, cause, lost_from: self.alerts.published + 1 });
+        self.owe_reset_for_epoch();
     }
 }
 

@@ -14,6 +14,7 @@ pub mod receipts;
 pub mod reconfigure;
 pub mod records;
 pub mod rejoin;
+pub mod resets;
 pub mod retention;
 mod revocations;
 pub mod school;
@@ -39,7 +40,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use self::alerts::{AlertLog, Keeper, Shelf};
+use self::alerts::{AlertLog, Keeper, Shelf, StoredLosses};
 use self::annex::AnnexCopy;
 use self::continuity::Continuity;
 use self::episodes::Episodes;
@@ -70,6 +71,7 @@ crate::rpc::calls! {
     115 => continuity::AskDigest,
     116 => epochs::BeginEpoch,
     117 => epochs::ReadEpochs,
+    118 => resets::ReadOpenEpisodes,
     119 => stamps::AskStamp,
     128 => home::AskHome,
     129 => home::SetHome,
@@ -170,8 +172,8 @@ pub enum Command {
     Stamp(Millis),
     /// Publishes a slice that has had no attempt.
     PublishEmpty(Slice),
-    /// Restarts the groups in the first slice that no log can have begun.
-    RestartGroups,
+    /// A `RestartGroups` of release 0.6.1, which no reset follows.
+    OldRestartGroups,
     /// Takes the place of `Records` and `Append`, which only earlier releases have logged.
     Change(ChangeRecords, Option<convoy_service::Append>),
     /// An `Adopt` of release 0.6.1, which begins no epoch.
@@ -179,8 +181,8 @@ pub enum Command {
         topology: Topology,
         has_witness: bool,
     },
-    /// The next slice has yet to close, so no lost copy of this log has published it.
-    EndDoubt,
+    /// Where release 0.6.1 logged this, `PlaceReset` is logged now. It restarts the groups.
+    OldEndDoubt,
     /// A shard has advanced to slice `to`, while this log is at `from`.
     Rejoin {
         from: Slice,
@@ -202,6 +204,10 @@ pub enum Command {
     NoteExpiry(NoteExpiry),
     /// Records which object store has the history.
     Home(Option<Home>),
+    /// Restarts the groups in the first slice that no log can have begun.
+    RestartGroups,
+    /// The next slice has yet to close, so no lost copy of this log has published it: see [`resets`].
+    PlaceReset,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -230,6 +236,8 @@ pub struct State {
     suspension: Suspension,
     #[serde(skip)]
     home: Option<Home>,
+    #[serde(skip)]
+    filed_episodes: resets::FiledEpisodes,
 }
 
 pub struct ControlMachine {
@@ -273,13 +281,13 @@ impl ControlCopy {
 }
 
 /// A checkpoint's first fields, with the head of the route model among them.
-pub type StoredParts = (State, Bytes, Receipts, Millis, Continuity, Episodes, Losses);
+pub type StoredParts = (State, Bytes, Receipts, Millis, Continuity, Episodes, StoredLosses);
 
 impl State {
     /// Returns the head of the route model too.
     pub fn assemble(parts: StoredParts) -> (Self, Bytes) {
         let (mut state, head, receipts, stamp_ms, continuity, episodes, losses) = parts;
-        state.alerts.losses = losses;
+        state.alerts.load_losses(losses);
         (Self { receipts, stamp_ms, continuity, episodes, ..state }, head)
     }
 
@@ -397,6 +405,7 @@ impl ControlMachine {
     /// Moves the recent alerts, inputs and entries of ledgers to files.
     async fn checkpoint(&self) -> BoxFuture<'static, Checkpoint> {
         let file_away = |state: &mut State| {
+            state.file_episodes_of_resets();
             state.episodes.follow(state.alerts.open_volume(), Slice::MAX);
             let (mut add_files, mut remove_files) = state
                 .alerts
@@ -445,8 +454,10 @@ async fn change_aside<S: Clone + Send + 'static, T: Send + 'static>(
 
 fn save(state: &State, head: Bytes) -> Vec<u8> {
     let State { receipts, stamp_ms, continuity, episodes, alerts, .. } = state;
-    let of_version_9 = (state, head, receipts, stamp_ms, continuity, episodes, &alerts.losses);
-    let of_version_10 = (&state.epochs, &state.suspension, &state.home, alerts.gone_before);
+    let of_version_9 =
+        (state, head, receipts, stamp_ms, continuity, episodes, alerts.stored_losses());
+    let resets = (&alerts.losses.resets, &state.filed_episodes);
+    let of_version_10 = (&state.epochs, &state.suspension, &state.home, alerts.gone_before, resets);
     encode(&(STATE_VERSION, of_version_9, of_version_10))
 }
 
@@ -457,7 +468,9 @@ fn load(saved: &[u8]) -> io::Result<(State, Knowledge, usize)> {
     }
     let (of_version_9, of_version_10) = decode_stored(STATE_VERSION, saved)?;
     let (mut state, head) = State::assemble(of_version_9);
-    (state.epochs, state.suspension, state.home, state.alerts.gone_before) = of_version_10;
+    let resets;
+    (state.epochs, state.suspension, state.home, state.alerts.gone_before, resets) = of_version_10;
+    (state.alerts.losses.resets, state.filed_episodes) = resets;
     let (knowledge, parts) = Knowledge::load_head(&head).map_err(io::Error::other)?;
     Ok((state, knowledge, parts))
 }
@@ -497,7 +510,12 @@ impl Machine for ControlMachine {
                 Command::Topology(topology) => reply = state.set_topology(topology),
                 Command::Publish(slice) => state.publish(slice, &payload),
                 Command::PublishEmpty(slice) => state.alerts.publish(slice, Bytes::new()),
-                Command::RestartGroups => state.restart_groups(),
+                Command::OldRestartGroups => state.restart_groups(),
+                Command::RestartGroups => {
+                    state.restart_groups();
+                    state.owe_reset(None);
+                }
+                Command::PlaceReset => state.place_reset(),
                 Command::OldAdopt { topology, has_witness } => state.adopt(topology, has_witness),
                 Command::Adopt { topology, has_witness, epoch } => {
                     state.begin_slices(&topology);
@@ -507,7 +525,7 @@ impl Machine for ControlMachine {
                 Command::Home(home) => state.home = home,
                 Command::NoteExpiry(note) => state.note_expiry(note),
                 Command::Epoch { id, cause } => state.begin_epoch(id, cause),
-                Command::EndDoubt => state.end_doubt(),
+                Command::OldEndDoubt => state.end_doubt_of_old(),
                 Command::Rejoin { from, to } => state.rejoin(from, to),
                 Command::Settle(_) | Command::Barrier => {}
                 Command::Skip { .. } if !state.school.inputs.current.is_empty() => {}

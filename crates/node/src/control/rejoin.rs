@@ -3,7 +3,7 @@
 //! It first takes the newest topology that any member knows, and until then changes none and runs no slice.
 //! Then it gives up the slices that the shards have left behind. If every shard may be as stale, nothing shows
 //! what readers have had. All slices up to the present are then *in doubt*, and are numbered anew.
-//! After them the groups restart, since a reader may have had other events in them.
+//! The groups keep their IDs unless some log finds a gap. Either way, a [reset](super::resets) tells the readers.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -59,10 +59,29 @@ impl State {
         self.alerts.losses.first_index(Slice::MAX) > 0
     }
 
+    /// Whether it is in doubt, and has yet to find that some log has lost a slice.
+    pub fn may_be_whole(&self) -> bool {
+        let runs = self.alerts.losses.slices.iter();
+        let in_doubt = runs.filter(|it| *it.end() == Slice::MAX);
+        in_doubt.map(|it| *it.start()).min().is_some_and(|from| self.continuity.restart_at < from)
+    }
+
     pub(super) fn end_doubt(&mut self) {
+        // An annex may have held the slice of an earlier restart already, and so have ended no group in it.
+        if self.is_in_doubt() && !self.may_be_whole() {
+            self.restart_groups();
+        }
+        self.close_doubted_runs();
+    }
+
+    pub(super) fn end_doubt_of_old(&mut self) {
         if self.is_in_doubt() {
             self.restart_groups();
         }
+        self.close_doubted_runs();
+    }
+
+    fn close_doubted_runs(&mut self) {
         for run in self.alerts.losses.slices.iter_mut().filter(|it| *it.end() == Slice::MAX) {
             *run = *run.start()..=self.alerts.published;
         }

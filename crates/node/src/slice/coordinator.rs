@@ -190,6 +190,11 @@ impl Coordinator<'_> {
         until_close(&self.charter, slice, self.now_ms()).min(self.head_start + a_slice)
     }
 
+    /// A clock that is far behind, as after a boot, takes a slice for open that readers have long passed.
+    fn is_next_to_close(&self, slice: Slice) -> bool {
+        self.charter.settings.closed_at(self.now_ms()) == slice - 1
+    }
+
     fn spare_time(&self, next: Slice) -> Duration {
         spare_time(self.until_close(next), self.head_start, self.alerts_took)
     }
@@ -200,9 +205,9 @@ impl Coordinator<'_> {
             let alerts = &self.control.machine.state.lock().alerts;
             (alerts.settled + 1, alerts.published)
         };
-        let is_in_doubt = self.control.machine.state.lock().is_in_doubt();
-        if is_in_doubt && !self.until_close(slice).is_zero() {
-            self.control.propose(&Command::EndDoubt, &[]).await?;
+        let owes_reset = self.control.machine.state.lock().owes_reset();
+        if owes_reset && self.is_next_to_close(slice) {
+            self.control.propose(&Command::PlaceReset, &[]).await?;
         }
         if self.node.view()?.topology.shard_maps.due_at(slice).is_some() {
             self.advance_shards(slice).await?;
@@ -432,7 +437,10 @@ impl Coordinator<'_> {
         let payload = |annex| annexes.payload(annex, next, continuity, &[]);
         let held = self.node.control.tell_annexes(annexes.logs_at(next), command, payload).await?;
         let is_refused = |(annex, held)| !annexes.terms(annex, next, continuity).are_met(held);
-        self.require_no_gap(held.into_iter().enumerate().any(is_refused)).await
+        // Only a lost copy of the control log can have taken an annex past slices that this one has yet to run.
+        let is_ahead = held.iter().any(|held| *held > next)
+            && self.control.machine.state.lock().may_be_whole();
+        self.require_no_gap(is_ahead || held.into_iter().enumerate().any(is_refused)).await
     }
 
     /// The nodes that are down, and the slow ones and the suspects as far as they can be spared.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use convoy_core::Slice;
 use serde::{Deserialize, Serialize};
 
-/// More than any slice has events.
+/// More than twice as many as any slice has events.
 const NUMBERING_INDEXES: u32 = 10_000_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,9 +14,49 @@ pub struct Losses {
     pub slices: Vec<RangeInclusive<Slice>>,
     /// In rising order, the slices by which all older groups have ended, with or without an event.
     pub restarts: Vec<Slice>,
+    /// In rising order.
+    pub resets: Vec<Reset>,
+}
+
+/// A slice at whose end the feed tells its readers to close all that they hold, and states again what is open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reset {
+    pub slice: Slice,
+    /// If the cluster has gone back, the first slice of which readers may have had other events.
+    pub lost_from: Option<Slice>,
+}
+
+impl Reset {
+    /// The type of the event that says so.
+    pub const TYPE: &str = "alerts.reset";
+    /// How far that event's index is above its slice's first. The restated starts follow it.
+    pub const INDEX: u32 = NUMBERING_INDEXES / 2;
+    /// In place of the slice, until that has been chosen.
+    pub const PENDING: Slice = Slice::MAX;
+
+    /// Whether an index is that of a reset, or of a start that it restates.
+    pub fn has_index(index: u32) -> bool {
+        index % NUMBERING_INDEXES >= Self::INDEX
+    }
 }
 
 impl Losses {
+    pub fn reset_at(&self, slice: Slice) -> Option<Reset> {
+        self.resets.iter().copied().find(|reset| reset.slice == slice)
+    }
+
+    /// The slice of the first reset after this one, which may be [`Reset::PENDING`].
+    pub fn reset_after(&self, slice: Slice) -> Option<Slice> {
+        self.resets.iter().map(|reset| reset.slice).find(|it| *it > slice)
+    }
+
+    /// If a reader of the slices `after + 1..=through` may hold events that the cluster has lost, and has had
+    /// no reset before them: the first slice of those events.
+    pub fn unmended_from(&self, after: Slice, through: Slice) -> Option<Slice> {
+        let ahead = self.resets.iter().filter(|reset| reset.slice > after);
+        ahead.filter_map(|reset| reset.lost_from).filter(|from| *from <= through).min()
+    }
+
     /// The index of a slice's first event. What a loss leaves of a slice is numbered anew, above all
     /// its former indexes. So no index names two events.
     pub fn first_index(&self, slice: Slice) -> u32 {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use cursor::{Cursor, WAY_ON};
-pub use losses::Losses;
+pub use losses::{Losses, Reset};
 pub use routes::{RouteInputs, RouteInputsSaved};
 
 use crate::RefusalStatus;
@@ -30,6 +30,10 @@ pub struct Progress {
     /// Every such slice in rising order, also those that the reader has yet to reach.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub group_restarts: Vec<i64>,
+    /// Only until `alerts.reset`, after the cluster has gone back: events that were read from this slice on
+    /// may be gone, so an end or a change may come without its start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_from: Option<i64>,
 }
 
 /// Some of one slice's groups, in ID order.

@@ -3,7 +3,6 @@
 //! There may be thousands, so unlike the service's own endpoints they judge nothing and remember nothing
 //! but a cursor and the [`parked`] groups. Only admins set them, since a URL makes the coordinator call any address.
 
-mod outlasting;
 mod parked;
 pub mod runner;
 

@@ -52,6 +52,9 @@ impl Parked {
         let mut all = self.groups.clone();
         events.retain(|event| {
             let stands = event.kind == Some(Kind::Stationary);
+            if event.lost_from.is_some() {
+                return !stands || self.groups.contains(&id_of(event));
+            }
             let is_known = match event.was {
                 Some(Kind::Stationary) => {
                     !self.groups.is_empty() && self.groups.remove(&id_of(event))

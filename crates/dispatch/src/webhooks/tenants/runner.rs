@@ -17,8 +17,7 @@ use tokio::time::sleep;
 use super::super::delivery::{RETRY_GAP_FIRST, back_off};
 use super::super::runner::first_readable;
 use super::super::send::{Failure, Sender};
-use super::super::voided;
-use super::outlasting::{self, Outlasting};
+use super::super::{restated, voided};
 use super::parked::{self, Parked};
 use super::{Endpoint, HEAD_KEY, Head, PREFIX, PROGRESS_KEY, Place, Progress};
 use crate::{Dispatch, store};
@@ -36,7 +35,6 @@ struct Shared {
     dispatch: Arc<Dispatch>,
     descent: Descent,
     feed: TenantFeed,
-    outlasting: Outlasting,
     connections: [Semaphore; 3],
 }
 
@@ -53,7 +51,6 @@ pub async fn run(dispatch: &Arc<Dispatch>, troubled: &Mutex<Vec<WebhookStatus>>)
         descent: super::super::until_live(&*dispatch.service).await,
         dispatch: dispatch.clone(),
         feed: TenantFeed::new(dispatch.service.clone(), dispatch.clone()),
-        outlasting: Outlasting::default(),
         connections: CONNECTIONS_MAX.map(Semaphore::new),
     });
     let mut tasks = Tasks::default();
@@ -190,6 +187,7 @@ impl Follower {
     /// Delivers a page. `parked` is read when it is first needed, and again after a failure.
     async fn take(&self, page: TenantPage, parked: &mut Option<Parked>) -> Result<Slice> {
         let TenantPage { mut events, through, lost_slices } = page;
+        events.retain(|event| restated::is_news_or_needed(&self.shared.descent, event));
         let (service, mut known) = (&*self.shared.dispatch.service, parked.take());
         if known.is_none() && events.iter().any(parked::bears_on) {
             known = Some(Parked::load(service, self.tenant.as_str()).await?);
@@ -198,7 +196,6 @@ impl Follower {
             known.select(service, &mut events).await?;
         }
         self.add_restores(&mut events, through)?;
-        self.add_outlasting(&mut events, through).await?;
         self.deliver(&events).await;
         if let Some(known) = &mut known {
             // If this fails, the next page saves it, or finds that another coordinator has come between.
@@ -215,22 +212,8 @@ impl Follower {
         for first in voided::among(descent, after.slice + 1..=through) {
             let data = voided::data(&dispatch.service.charter()?.settings, first);
             let (cursor, json) = (Cursor::after_slice(first - 1), data.to_string().into());
-            let event = TenantEvent { cursor, json, kind: None, was: None, is_last: false };
+            let event = TenantEvent::notice(cursor, json);
             events.insert(events.partition_point(|it| it.cursor.slice < first), event);
-        }
-        Ok(())
-    }
-
-    /// Puts in, after that word, the starts of the alerts that outlast each restore.
-    async fn add_outlasting(&self, events: &mut Vec<TenantEvent>, through: Slice) -> Result<()> {
-        let Shared { descent, dispatch, feed, outlasting, .. } = &*self.shared;
-        let after = self.place.lock().after;
-        for first in voided::among(descent, after.slice + 1..=through) {
-            let starts = outlasting.starts((&*dispatch.service, feed), &self.tenant, first).await?;
-            let cursor = Cursor::after_slice(first - 1);
-            let event = |json| TenantEvent { cursor, json, kind: None, was: None, is_last: false };
-            let place = events.partition_point(|it| it.cursor.slice < first);
-            events.splice(place..place, starts.into_iter().map(event));
         }
         Ok(())
     }
@@ -279,13 +262,13 @@ impl Follower {
         let (Endpoint { url, secret, ca, .. }, shared) = (&self.endpoint, &self.shared);
         let _turn = queue.acquire().await;
         let sender = Sender::new(url, secret, ca.as_deref()).map_err(failure)?;
-        while let [TenantEvent { cursor, json, .. }, rest @ ..] = events {
-            let data: Value = serde_json::from_slice(json).map_err(failure)?;
-            let (slice, key) = match cursor.index {
-                Some(_) => (cursor.slice, data["index"].to_string()),
-                None if data["type"] == voided::TYPE => (cursor.slice + 1, voided::KEY.into()),
-                None if data["released"].is_object() => (cursor.slice + 1, outlasting::key(&data)),
-                None => (cursor.slice, convoy_api::restart::KEY.into()),
+        while let [TenantEvent { cursor, json, lost_from, .. }, rest @ ..] = events {
+            let mut data: Value = serde_json::from_slice(json).map_err(failure)?;
+            let (slice, key) = match (*lost_from, cursor.index) {
+                (Some(lost_from), _) => (lost_from, restated::release(&mut data)),
+                (_, Some(_)) => (cursor.slice, data["index"].to_string()),
+                _ if data["type"] == voided::TYPE => (cursor.slice + 1, voided::KEY.into()),
+                _ => (cursor.slice, convoy_api::restart::KEY.into()),
             };
             let id = format!("{}_{}_{slice}_{key}", shared.descent.timeline_of(slice), self.tenant);
             let body =
