@@ -20,6 +20,8 @@ mod locate;
 mod losses;
 #[cfg(test)]
 mod lost_log_tests;
+#[cfg(test)]
+mod reset_tests;
 mod rules;
 mod store;
 mod store_reads;

@@ -17,6 +17,7 @@
 //! A failure prints its seed. `SIM_LOG=info` shows the nodes' logs, and `RAYON_NUM_THREADS` caps
 //! the threads.
 
+pub mod backups;
 pub mod clock;
 pub mod cluster;
 pub mod faults;

@@ -6,7 +6,7 @@
 use convoy_api::TenantEvent;
 use convoy_core::{Event, Roster, Slice, TripEvent};
 use convoy_service::Descent;
-use convoy_triage::{IncidentId, Rule, Subject};
+use convoy_triage::IncidentId;
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -35,13 +35,13 @@ pub fn starts(
     starts
 }
 
-/// Leaves out the restated starts that a tenant's endpoint gets anyway. Alarms have a lane that sends them again.
+/// Leaves out the restated starts that a tenant's endpoint gets anyway.
 pub fn is_news_or_needed(descent: &Descent, event: &TenantEvent) -> bool {
     let Some(lost_from) = event.lost_from else { return true };
     let data: Value = serde_json::from_slice(&event.json).expect("the feed has made it");
     let id = data["id"].as_str().and_then(|id| id.parse::<IncidentId>().ok());
     let parting = parting(descent, lost_from, event.cursor.slice);
-    id.is_none_or(|id| id.born < parting && id.subject != Subject::Guard(Rule::Alarm))
+    id.is_none_or(|id| id.born < parting)
 }
 
 /// Turns a restated start into a released message. Returns the end of its `webhook-id`, which is the same

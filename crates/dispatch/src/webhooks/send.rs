@@ -78,6 +78,10 @@ impl Sender {
     }
 
     pub async fn post(&self, id: &str, body: &[u8]) -> Result<(), Failure> {
+        #[cfg(test)]
+        if crate::reset_tests::takes(&self.url, id, body) {
+            return Ok(());
+        }
         // Real time, which the receiver compares with its own clock.
         let time_s = jiff::Timestamp::now().as_second();
         let request = (self.client.post(&self.url))

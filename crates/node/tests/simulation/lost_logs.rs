@@ -16,7 +16,7 @@ use crate::losses::{export, under_traffic};
 use crate::runner::run_all;
 use crate::seconds;
 use crate::timelines::saves;
-use crate::traffic::Clients;
+use crate::traffic::{Clients, deliver};
 
 /// Returns the latest slice that had closed by the loss.
 async fn replace_disks(cluster: &Cluster, servers: &[usize]) -> Slice {
@@ -96,7 +96,11 @@ async fn check_feed(cluster: &Cluster, clients: Clients, lost_at: Slice) {
         assert!(is_same || losses.first_index(seen.slice) > 0, "a slice has changed untold");
         roster.apply(&seen.events);
     }
-    let is_ended = |id: &GroupId| Some(id.born) < losses.restart_by(last);
+    let reset = losses.resets.last().map(|reset| reset.slice);
+    assert!(reset >= losses.restarts.last().copied() && reset <= Some(last), "{losses:?}");
+    // What a reset restates has ended since, as the stored feed has shown.
+    let is_closed = |id: &GroupId| Some(id.born) <= reset && losses.restarts.is_empty();
+    let is_ended = |id: &GroupId| Some(id.born) < losses.restart_by(last) || is_closed(id);
     assert!(roster.groups.keys().all(is_ended), "a reader is left with {roster:?}");
 }
 
@@ -265,42 +269,38 @@ fn a_slice_that_is_published_twice_uses_no_index_twice() {
     });
 }
 
+/// `dispatch/src/reset_tests.rs` checks what a reset restates.
 #[test]
-fn a_reader_that_has_passed_slices_which_are_published_anew_is_left_with_no_group_of_theirs() {
+fn a_reader_that_has_passed_slices_which_are_published_anew_is_warned_until_a_later_reset() {
     run_all(0..4, async |seed| {
         let (feed, cluster) = publish_twice(seed).await;
-        let (node, last) = (cluster.node(0).unwrap(), feed.last().unwrap().slice);
-        let (published, groups) = node.groups(None).await.unwrap();
-        let (mut roster, mut after) = (Roster::default(), last - 1);
-        feed.iter().filter(|it| it.slice < last).for_each(|it| roster.apply(&it.events));
-        while after < published {
-            let page = node.feed(Some(after), seconds(1.0)).await.unwrap();
-            after = page.through.min(published);
-            page.slices
-                .iter()
-                .filter(|it| it.slice <= after)
-                .for_each(|it| roster.apply(&it.events));
-            roster.groups.retain(|id, _| Some(id.born) >= page.losses.restart_by(after));
+        let (node, mut changed) = (cluster.node(0).unwrap(), 0);
+        for seen in feed {
+            let page = node.feed(Some(seen.slice - 1), seconds(1.0)).await.unwrap();
+            if page.slices.first() != Some(&seen) {
+                changed += 1;
+                assert!(page.losses.unmended_from(seen.slice, seen.slice).is_some());
+                assert!(page.losses.reset_after(seen.slice).unwrap() <= page.published);
+            }
         }
-        assert_eq!(roster, *groups);
+        assert!(changed > 0);
     });
 }
 
+/// The copy has missed so many seconds, and goes on alone.
 #[test]
-#[should_panic(expected = "N200")]
-fn open_n200_a_reader_that_has_passed_a_slice_is_told_that_it_was_published_anew() {
-    static AGREES: AtomicBool = AtomicBool::new(false);
-    run_all(0..1, async |seed| {
-        let (feed, cluster) = publish_twice(seed).await;
-        let (node, last) = (cluster.node(0).unwrap(), feed.last().unwrap().slice);
-        let restart =
-            node.feed(Some(last - 1), seconds(1.0)).await.unwrap().losses.restart_by(last);
-        let mut roster = Roster::default();
-        feed.iter().for_each(|it| roster.apply(&it.events));
-        roster.groups.retain(|id, _| Some(id.born) >= restart);
-        AGREES.store(roster == *node.groups(Some(last)).await.unwrap().1, Relaxed);
+fn the_events_of_a_last_copy_follow_from_each_other_however_stale_it_is() {
+    run_all(0..8, async |seed| {
+        let (cluster, clients) = under_traffic(seed, 3).await;
+        cluster.crash(0);
+        sleep(seconds(0.7 * (seed * seed) as f64 / 2.0)).await;
+        let lost_at = replace_disks(&cluster, &[1, 2]).await;
+        cluster.start(0).await;
+        cluster.node(0).unwrap().order(Order::TrustDisk).await.unwrap();
+        cluster.until("there are three copies", Cluster::is_redundant).await;
+        sleep(seconds(40.0)).await;
+        check_feed(&cluster, clients, lost_at).await;
     });
-    assert!(AGREES.load(Relaxed), "N200: the reader has other groups than the cluster");
 }
 
 /// The delays strike the advance, the release, the adoption and the record of it.
@@ -413,42 +413,41 @@ fn an_export_under_way_names_a_lost_log_without_a_long_wait() {
     });
 }
 
+/// All lose their power. One disk survives, or two.
 #[test]
-#[should_panic(expected = "W4")]
-fn open_w4_a_convoy_that_a_loss_has_not_touched_keeps_its_id() {
-    static IS_KEPT: AtomicBool = AtomicBool::new(false);
-    run_all(0..1, async |seed| {
-        let (cluster, _clients, logs) = two_teams(seed).await;
-        assert!(logs.iter().all(|it| it.starts_with("shard")));
-        let log_of =
-            |id: &String| format!("shard-{}", convoy_detect::shard_of(id.as_bytes(), SHARDS));
-        let spared = (0..).map(|it| format!("spared{it}")).filter(|id| !logs.contains(&log_of(id)));
-        let (members, node) = (Vec::from_iter(spared.take(6)), cluster.node(0).unwrap());
+fn a_convoy_keeps_its_id_if_the_trusted_disks_have_lost_no_slice() {
+    run_all(0..4, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        cluster.heal().await;
         let (sender, began_ms) = (cluster.clone(), cluster.now_ms());
         tokio::spawn(async move {
-            loop {
+            for step in 0.. {
                 let (mut batch, now_ms) = (FixBatch::default(), sender.now_ms());
-                for (place, id) in (0..).zip(&members) {
-                    let lon_e7 = 2 * (now_ms - began_ms) as i32 + 500 * place;
-                    batch
-                        .push(id.as_bytes(), &Fix::new(now_ms, Point { lat_e7: 1_000_000, lon_e7 }))
-                        .unwrap();
+                for member in 0..6 {
+                    let lon_e7 = 2 * (now_ms - began_ms) as i32 + 500 * member;
+                    let fix = Fix::new(now_ms, Point { lat_e7: 1_000_000, lon_e7 });
+                    batch.push(format!("truck{member}").as_bytes(), &fix).unwrap();
                 }
-                sender.node(0).unwrap().ingest("", batch).await;
+                tokio::spawn(deliver(sender.clone(), Arc::default(), batch, step));
                 sleep(seconds(0.5)).await;
             }
         });
-        let id = async || {
+        let ids = async || {
             sleep(seconds(40.0)).await;
-            let roster = node.groups(None).await.unwrap().1;
-            roster.groups.keys().find(|id| id.vehicle.starts_with("spared")).unwrap().clone()
+            let roster = cluster.node(0).unwrap().groups(None).await.unwrap().1;
+            Vec::from_iter(roster.groups.keys().cloned())
         };
-        let before = id().await;
-        replace_disks(&cluster, &[3, 4, 5]).await;
-        node.order(Order::StartEmpty { logs }).await.unwrap();
-        IS_KEPT.store(id().await == before, Relaxed);
+        let before = ids().await;
+        assert_eq!(before.len(), 1);
+        (0..3).for_each(|server| cluster.crash(server));
+        (1 + seed as usize % 2..3).for_each(|server| cluster.servers[server].disk.wipe());
+        for server in 0..3 {
+            cluster.start(server).await;
+        }
+        sleep(seconds(1.0)).await;
+        cluster.node(0).unwrap().order(Order::TrustDisks).await.unwrap();
+        assert_eq!(ids().await, before);
     });
-    assert!(IS_KEPT.load(Relaxed), "W4: it has a new ID");
 }
 
 fn start_control() -> Order {

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """On three nodes, `verify` fails after `trust-disk` on a copy that has missed nothing.
 
-Promise: the cluster gives the events of the reference.
+Promise: the cluster gives the events of the reference, so the convoy keeps its ID (W4).
 Steps: a convoy drives. All nodes are killed, two lose their disks, and the third is trusted.
 
 --control: all keep their disks.
@@ -26,4 +26,4 @@ saved = set(load.saved.copy())
 need(saved <= {key(",".join(it)) for it in export(cluster)[0]}, "positions were lost")
 log(ids(feed(cluster), "group.started"))
 code, text = cluster.cli("verify", timeout=20)
-verdict(code != 0, text)
+verdict(code != 0 or "groups restarted" in text, text)

@@ -3,7 +3,7 @@
 
 Promise (webhooks.md): "An endpoint that was told of an incident is also told of its end."
 Steps: one of three nodes stops. A watched truck sends an SOS, which the webhook gets. The other two lose their disks,
-and the survivor is trusted. Wait 12 minutes.
+and the survivor is trusted. Within 12 minutes it must end, by `guard.ended` or by an `alerts.voided` that covers it.
 
 --control: the survivor stops after the SOS.
 """
@@ -29,5 +29,8 @@ cluster.start(0, 1, 2)
 time.sleep(5)
 need(cluster.cli("admin", "trust-disk", "--accept-loss", nodes=[2])[0] == 0, "trust-disk is refused")
 need(*cluster.whole(60))
-wait_s(cluster, 720)
-verdict(told()[-1] != "guard.ended", "the webhook has %s" % told())
+key, start = next((key, it["data"]) for key, it in receiver.got["pager"] if it["data"].get("reason") == "alarm")
+voids = lambda: [(id, it["data"]) for id, it in list(receiver.got["pager"]) if it["type"] == "alerts.voided"]
+is_voided = lambda: any(it["slice"] <= start["slice"] and id.split("_")[0] != key.split("_")[0] for id, it in voids())
+has_ended = until(720 / 30, lambda: is_voided() or told()[-1] == "guard.ended")
+verdict(not has_ended or is_voided() == CONTROL, "the webhook has %s, and %d alerts.voided" % (told(), len(voids())))

@@ -22,6 +22,8 @@ def left_open(messages):
             groups.add(it["id"])
         elif it["type"] == "group.ended":
             groups.discard(it["id"])
+        elif it["type"] == "alerts.reset":
+            groups.clear()
         elif it["type"] == "groups.restarted":
             groups = {group for group in groups if int(group.split("-")[0]) >= it["slice"]}
     return len(groups)
