@@ -82,6 +82,7 @@ found it, its cause, the fix and what that cost.
 | [alarms-at-the-door](alarms-at-the-door.md) | Why no request can drop an alarm in silence, whatever its size or shape. |
 | [going-back](going-back.md) | The epoch, why a restore turns retention off, expired objects, a lost control log, and a typo in the store. |
 | [erasure-outlasts-a-restore](erasure-outlasts-a-restore.md) | The journal that a restore replays, drills and takeovers, and what explains a missing object. |
+| [reset-in-the-feed](reset-in-the-feed.md) | Telling every reader that the cluster has gone back, keeping the groups' IDs, and reading past a lost file. |
 | [lost-files](lost-files.md) | Going on when no copy has an archive file. |
 
 ## Ingest and overload

@@ -1,6 +1,6 @@
 # N200: a stale last copy publishes slices a second time
 
-State: partly fixed
+State: fixed by [the reset in the feed](../reset-in-the-feed.md). What follows is from before that.
 
 **Found by** a developer (a model), while fixing [L2](L2-stale-control-log-never-resumes.md).
 

@@ -1,6 +1,6 @@
 # N234: after a stale control log, some alerts never end at webhooks
 
-State: partly fixed
+State: fixed by [the reset in the feed](../reset-in-the-feed.md). What follows is from before that.
 
 **Found by** an independent tester (a model).
 

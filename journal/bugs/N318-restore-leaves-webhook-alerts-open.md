@@ -1,6 +1,6 @@
 # N318: after a restore, alerts that began since the backup never end at webhooks
 
-State: partly fixed
+State: fixed by [the reset in the feed](../reset-in-the-feed.md). What follows is from before that.
 
 **Found by** an independent tester (a model). Release 0.6.0 does the same.
 

@@ -1,6 +1,6 @@
 # N460: after a loss of disks, the Kafka alerts topic never ends some convoys
 
-State: open
+State: fixed by [the reset in the feed](../reset-in-the-feed.md). What follows is from before that.
 
 **Found by** an independent tester (a model).
 

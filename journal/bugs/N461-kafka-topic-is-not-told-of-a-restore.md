@@ -1,6 +1,6 @@
 # N461: after a restore, alerts that began since the backup stay open in the Kafka alerts topic
 
-State: open
+State: fixed by [the reset in the feed](../reset-in-the-feed.md). What follows is from before that.
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # N487: passing a lost file of alerts, a reader also misses triage's events of those slices
 
-State: open. No fix has been built.
+State: fixed by [the reset in the feed](../reset-in-the-feed.md). What follows is from before that.
 
 **Found by** an independent tester (a model). Before N458's fix, the Kafka bridge exited there.
 

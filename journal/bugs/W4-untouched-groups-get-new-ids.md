@@ -1,6 +1,6 @@
 # W4: after a loss, untouched groups get new IDs too
 
-State: open. No fix has been built.
+State: fixed by [the reset in the feed](../reset-in-the-feed.md). After a real loss, the new IDs are a stated limit. What follows is from before that.
 
 **Found by** a developer (a model), as a cost of [the restart of the groups](groups-after-start-empty.md).
 
