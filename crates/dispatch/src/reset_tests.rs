@@ -8,6 +8,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
@@ -34,9 +35,12 @@ use crate::Dispatch;
 const CONVOYS: usize = 8;
 const TRUCKS: usize = 8;
 
+/// Each with its ID.
+type Messages = Vec<(String, Value)>;
+
 thread_local! {
-    /// A simulation has no sockets. This has each URL's messages with their IDs, on a thread that runs one.
-    static POSTED: RefCell<Option<BTreeMap<String, Vec<(String, Value)>>>> = const { RefCell::new(None) };
+    /// A simulation has no sockets. This has each URL's messages, on a thread that runs one.
+    static POSTED: RefCell<Option<BTreeMap<String, Messages>>> = const { RefCell::new(None) };
 }
 
 /// Takes a webhook's message, if this thread runs this test.
@@ -60,12 +64,19 @@ fn name(stem: &str, number: usize) -> String {
 }
 
 /// Convoys form and scatter, and watched trucks fall silent, come back and call for help.
-async fn drive(cluster: Arc<Cluster>, seed: u64) {
+///
+/// After the first seconds, two convoys and two trucks are heard only in slices that will be lost. So
+/// those slices start what the cluster will not know of, and end silences that it will have open. Two
+/// other convoys are always heard.
+async fn drive(cluster: Arc<Cluster>, seed: u64, will_be_lost: Arc<AtomicBool>) {
     let (mut random, began_ms) = (StdRng::seed_from_u64(seed), cluster.now_ms());
     let mut is_on = [true; CONVOYS + TRUCKS];
     loop {
         is_on.iter_mut().for_each(|it| *it ^= random.random_bool(0.025));
         let (mut batch, now_ms) = (FixBatch::default(), cluster.now_ms());
+        is_on[..2].fill(will_be_lost.load(Relaxed));
+        is_on[2..4].fill(true);
+        is_on[CONVOYS..][..2].fill(will_be_lost.load(Relaxed) || now_ms < began_ms + 60_000);
         let fix = |road: usize, ahead_m: i64| {
             let east_m = (now_ms - began_ms) / 50 + ahead_m;
             Fix::new(
@@ -259,21 +270,26 @@ fn held_by_receiver<'a>(
 }
 
 /// Lets the cluster run on from a backup or without one node, and takes it back to that.
-async fn go_back(fronts: &Fronts, random: &mut StdRng) {
-    let (cluster, lost) = (&fronts.cluster, seconds(random.random_range(2.0..50.0)));
+async fn go_back(fronts: &Fronts, random: &mut StdRng, will_be_lost: &AtomicBool) {
+    let (cluster, lost) = (&fronts.cluster, seconds(random.random_range(0.0..50.0)));
+    let run_on = async || {
+        will_be_lost.store(true, Relaxed);
+        sleep(lost).await;
+        will_be_lost.store(false, Relaxed);
+    };
     if random.random() {
         let images = back_up(cluster, &random.random::<u32>().to_string()).await;
-        sleep(lost).await;
+        run_on().await;
         (0..3).for_each(|index| fronts.crash(index));
         restart_from(cluster, &images).await;
         fronts.start();
         cluster.until("there are three copies", Cluster::is_redundant).await;
-        sleep(seconds(random.random_range(0.0..8.0))).await;
+        sleep(seconds(random.random_range(0.0..40.0))).await;
         let take_over = Order::TakeOver { without_lease: false, accept_loss: false };
         cluster.node(0).unwrap().order(take_over).await.unwrap();
     } else {
         fronts.crash(0);
-        sleep(lost).await;
+        run_on().await;
         for index in 1..3 {
             fronts.crash(index);
             cluster.servers[index].disk.wipe();
@@ -303,7 +319,8 @@ async fn story(seed: u64) -> BTreeSet<String> {
     }
     // Their vehicles leave their routes, which makes episodes.
     let _clients = Clients::start(&cluster, seed);
-    tokio::spawn(drive(cluster.clone(), seed));
+    let will_be_lost = Arc::<AtomicBool>::default();
+    tokio::spawn(drive(cluster.clone(), seed, will_be_lost.clone()));
     let feeds = [false, true]
         .map(|is_tenant| [false, true].map(|has_triage| Feed { is_tenant, has_triage }));
     let mut readers = JoinSet::new();
@@ -312,7 +329,7 @@ async fn story(seed: u64) -> BTreeSet<String> {
     }
     sleep(seconds(50.0)).await;
     for _ in 0..random.random_range(1..=2) {
-        go_back(&fronts, &mut random).await;
+        go_back(&fronts, &mut random, &will_be_lost).await;
         sleep(seconds(random.random_range(0.0..20.0))).await;
     }
     sleep(seconds(15.0)).await;
@@ -373,7 +390,7 @@ fn assert_same(held: &Open, open: &Open, place: impl std::fmt::Debug) {
 
 #[test]
 fn whoever_has_passed_a_reset_holds_what_the_cluster_has_open() {
-    let seeds = std::env::var("RESET_SEEDS").map_or(4, |it| it.parse().unwrap());
+    let seeds = std::env::var("RESET_SEEDS").map_or(6, |it| it.parse().unwrap());
     let noticed = BTreeSet::from_iter(runner::run_all(0..seeds, story).into_iter().flatten());
     let (faults, families): (Vec<_>, Vec<_>) =
         noticed.iter().partition(|it| it.contains("without"));

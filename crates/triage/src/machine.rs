@@ -19,7 +19,8 @@ use crate::silence::{Hearing, OPEN_MS_MAX};
 use crate::standing::{SETTLED_MS, Stand};
 use crate::state::{Changes, Seed, State, walk};
 use crate::{
-    Entry, IncidentId, IncidentKind, Intake, Life, Rules, Subject, Visit, change_members, is_end,
+    Assessment, Entry, IncidentId, IncidentKind, Intake, Life, Rules, Subject, Visit,
+    change_members, is_end,
 };
 
 /// How far before a slice's end its evidence begins. The shards have that in memory for three more slices.

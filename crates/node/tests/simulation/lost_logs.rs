@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use convoy_core::time::TIME_END_MS;
 use convoy_core::{Event, Fix, FixBatch, GroupChange, GroupId, Point, Roster, Slice, SliceEvents};
