@@ -143,6 +143,11 @@ impl Assessment {
         self.presses().is_some_and(|it| it.names.contains(Alarms::SOS))
     }
 
+    /// Whether the ledger of alarms has made it. Releases up to 0.6.1 raised alarms with the slices.
+    pub fn is_from_ledger(&self) -> bool {
+        self.reasons.iter().any(|it| matches!(it.0, Reason::Presses(_)))
+    }
+
     pub fn priority(&self) -> u32 {
         self.reasons.iter().map(|(_, points)| points).sum()
     }

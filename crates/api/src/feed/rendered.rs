@@ -66,6 +66,8 @@ pub struct Class {
     pub was: Option<Kind>,
     /// In a tenant's share, whether it leaves none of that tenant's vehicles in its group.
     pub is_last: bool,
+    /// In a tenant's share, whether its webhook gets the event from the ledger of alarms instead.
+    pub is_in_alarm_lane: bool,
 }
 
 impl Class {

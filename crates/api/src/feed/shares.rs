@@ -237,7 +237,9 @@ impl<'a> Dealer<'a> {
                 let fields =
                     Vec::from_iter(told.chain(more).map(|(key, it)| format!(r#""{key}":{it}"#)));
                 let vehicles = own.iter().map(|it| Name::of(it)).collect();
-                let class = Class { vehicles, ..Class::default() };
+                let is_in_alarm_lane =
+                    entry.assessment.is_from_ledger() && line["type"] != "alert.ranked";
+                let class = Class { vehicles, is_in_alarm_lane, ..Class::default() };
                 lines.push((class, format!("{{{}}}", fields.join(",")).into()));
             }
         }

@@ -140,6 +140,7 @@ impl TenantFeed {
                 let cursor = Cursor { slice: share.slice, index: Some(share.indexes[index]) };
                 let lost_from = went_back.filter(|_| class.role == Role::Restated);
                 if (cursor.slice > after.slice || cursor.index > after.index)
+                    && !class.is_in_alarm_lane
                     && class.event_type != Some(EventType::GroupForming)
                     && (class.role == Role::News || lost_from.is_some())
                 {

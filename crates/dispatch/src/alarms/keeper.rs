@@ -113,15 +113,6 @@ impl Keeper<'_> {
             }
             let finished = batch.finished();
             let tell = || {
-                let raised = self
-                    .book
-                    .lock()
-                    .sheets()
-                    .filter_map(|it| it.1.open())
-                    .filter(|it| it.raised > finished)
-                    .cloned()
-                    .collect();
-                self.dispatch.triage.urgent.send_replace(raised);
                 shared.grown.send_replace(());
                 shared.finished.send_replace(finished);
             };

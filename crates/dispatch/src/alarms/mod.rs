@@ -1,5 +1,4 @@
 //! The ledger of trackers' alarms, and how boards, webhooks and triage read it.
-#![allow(dead_code, reason = "its readers land next")]
 
 mod book;
 mod keeper;

@@ -47,8 +47,6 @@ const STOPPED_AFTER: Duration = Duration::from_secs(20);
 pub struct Shared {
     /// The ledger has all the entries of the slices up to this one.
     done: watch::Sender<Slice>,
-    /// The alerts that have been foreseen last.
-    pub urgent: watch::Sender<Vec<convoy_triage::Assessment>>,
     marks: feed::Marks,
 }
 

@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 use super::endpoints::{self, Endpoint, PARALLEL_PREFIX, PREFIX};
 use super::policy::Filter;
 use super::send::{Sender, is_loopback, new_secret};
-use super::{state, trial};
+use super::{lane, state, trial};
 use crate::input::{Named, check_length, check_name};
 use crate::rules::zones;
 use crate::tags::Tag;
@@ -264,7 +264,13 @@ async fn commit(
         let parallel_key = format!("{PARALLEL_PREFIX}{name}");
         changes.extend(change.parallel.map(|parallel| store::put(parallel_key, &parallel)));
         if after.is_some() {
-            changes.extend(state::restart(service, name, after).await?);
+            let was = state::cursor(service, name).await?;
+            let (of_alarms, skips_only_alarms) =
+                lane::own::moving(service, name, was, change.after).await?;
+            changes.push(of_alarms);
+            if !skips_only_alarms {
+                changes.extend(state::restart(service, name, after).await?);
+            }
         }
         Ok((changes, was, WebhookSecret { secret: endpoint.secret }))
     };
@@ -341,6 +347,7 @@ pub async fn delete(
         let rules = dispatch.rules.current(service).await?;
         let old = store::get(service, &format!("{PREFIX}{name}")).await?.ok_or_else(unknown)?;
         let mut changes = state::restart(service, &name, None).await?;
+        changes.extend(lane::own::forgetting(service, &name).await?);
         changes.extend([PREFIX, PARALLEL_PREFIX].map(|it| store::remove(format!("{it}{name}"))));
         changes.extend([trial::forget(&name), rules.guard()]);
         Ok((changes, in_words(&old.value), ()))

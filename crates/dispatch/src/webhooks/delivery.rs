@@ -4,6 +4,7 @@
 //! window more than it would with one message at a time.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_service::wire::Cursor;
@@ -13,6 +14,7 @@ use futures::stream::FuturesOrdered;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use super::lane::Gate;
 use super::message::{Message, Receipt};
 use super::send::Sender;
 use super::state::State;
@@ -26,6 +28,7 @@ pub struct Delivery {
     pub descent: Descent,
     /// The size of the window.
     pub parallel: usize,
+    pub gate: Arc<Gate>,
 }
 
 impl Delivery {
@@ -70,22 +73,29 @@ impl Delivery {
 
     /// Tries until the receiver takes the message.
     async fn post(&self, message: Message, failures: &watch::Sender<String>) -> Receipt {
-        let Message { id: (slice, key), sent_in, body, receipt, .. } = message;
-        let id = format!("{}_{slice}_{key}", self.descent.timeline_of(sent_in));
-        let mut gap = RETRY_GAP_FIRST;
-        while let Err(failure) = self.sender.post(&id, &body).await {
+        let (id, mut gap) = (message.webhook_id(&self.descent), RETRY_GAP_FIRST);
+        let attempt = || async {
+            let _turn = self.gate.acquire().await;
+            self.sender.post(&id, &message.body).await
+        };
+        while let Err(failure) = attempt().await {
             failures.send_replace(failure.cause);
             back_off(&mut gap, failure.retry_after).await;
         }
-        receipt
+        message.receipt
     }
 }
 
-/// Waits for about `gap`, or for as long as the receiver has asked, and lengthens the gap.
 pub async fn back_off(gap: &mut Duration, asked: Option<Duration>) {
+    sleep(next_wait(gap, asked)).await;
+}
+
+/// About `gap`, or as long as the receiver has asked. It lengthens the gap.
+pub fn next_wait(gap: &mut Duration, asked: Option<Duration>) -> Duration {
     let asked = asked.unwrap_or_default().min(RETRY_AFTER_MAX);
-    sleep(gap.mul_f64(rand::random_range(0.8..1.0)).max(asked)).await;
+    let wait = gap.mul_f64(rand::random_range(0.8..1.0)).max(asked);
     *gap = (*gap * 2).min(RETRY_GAP_MAX);
+    wait
 }
 
 fn note_taken(state: &mut State, receipt: Receipt) {

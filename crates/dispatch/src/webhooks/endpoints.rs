@@ -10,6 +10,7 @@ use convoy_service::{RecordChange, Result, Service, WebhookStatus};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::lane::own;
 use super::policy::Filter;
 use super::send::Sender;
 use super::state::{PROGRESS_PREFIX, Progress};
@@ -58,9 +59,20 @@ pub async fn rearmost(service: &dyn Service) -> Result<Option<Slice>> {
     Ok(all.into_iter().map(|it| it.value.after.through()).min())
 }
 
+/// That of both lanes together.
+async fn progress_of_all(service: &dyn Service) -> Result<Vec<Stored<Progress>>> {
+    let mut all = store::all::<Progress>(service, PROGRESS_PREFIX).await?;
+    for lane in store::all::<own::Saved>(service, own::PREFIX).await? {
+        if let Some(both) = all.iter_mut().find(|it| it.name == lane.name) {
+            both.value.add_alarms(&lane.value.progress);
+        }
+    }
+    Ok(all)
+}
+
 /// What any reader of the cluster's status may know of the endpoints.
 pub async fn statuses(service: &dyn Service) -> Result<Vec<WebhookStatus>> {
-    let progress = store::all::<Progress>(service, PROGRESS_PREFIX).await?;
+    let progress = progress_of_all(service).await?;
     let published = service.published().await?;
     let statuses = progress.into_iter().map(|Stored { name, value, .. }| WebhookStatus {
         name,
@@ -128,7 +140,7 @@ pub async fn list(
 ) -> std::result::Result<Json<Webhooks>, ApiError> {
     let service = &*dispatch.service;
     let (endpoints, published) = (all(service).await?, service.published().await?);
-    let progress = store::all::<Progress>(service, PROGRESS_PREFIX).await?;
+    let progress = progress_of_all(service).await?;
     let parallel = store::all::<u8>(service, PARALLEL_PREFIX).await?;
     let trials = store::all::<FailedTrial>(service, trial::PREFIX).await?;
     let webhooks = endpoints.into_iter().filter_map(|Stored { name, value, .. }| {

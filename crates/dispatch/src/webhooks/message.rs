@@ -6,8 +6,8 @@ use convoy_core::{
     Ending, Event, Group, GroupChange, GroupEvent, GroupId, Kind, Point, Slice, SliceEvents,
     Vehicle,
 };
-use convoy_service::Charter;
 use convoy_service::wire::{Cursor, Losses};
+use convoy_service::{Charter, Descent};
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -28,6 +28,12 @@ pub struct Message {
     pub incident: IncidentId,
     pub body: Vec<u8>,
     pub receipt: Receipt,
+}
+
+impl Message {
+    pub fn webhook_id(&self, descent: &Descent) -> String {
+        format!("{}_{}_{}", descent.timeline_of(self.sent_in), self.id.0, self.id.1)
+    }
 }
 
 /// What it means that a message has been taken.
@@ -82,7 +88,11 @@ impl Writer<'_> {
         data: Value,
         ranking: Option<Ranking>,
     ) -> Message {
-        let timestamp = rfc3339(self.charter.settings.end_of(slice));
+        // An alarm comes before its slice has closed, and that slice may have ended long before the press.
+        let timestamp = match data["type"] == "guard.started" && data["reason"] == "alarm" {
+            true => data["since"].clone(),
+            false => rfc3339(self.charter.settings.end_of(slice)).into(),
+        };
         let sent_in = data["released"]["slice"].as_i64().unwrap_or(slice);
         let mut body = json!({ "type": data["type"], "timestamp": timestamp, "data": data });
         if let Some(ranking) = ranking {
@@ -219,11 +229,16 @@ impl Writer<'_> {
             None => (*raised, "silence.started", raised_at.as_ref().unwrap_or(place)),
         };
         let explanation = silence.ended.map_or("it went silent while it moved", |it| it.1.words());
+        // An alarm is sent before the close, so only its entry tells the same zones at any time.
+        let zones = match assessment.ruling.as_ref().filter(|_| assessment.is_from_ledger()) {
+            Some(ruling) => ruling.zones.clone(),
+            None => self.zones(slice, *place),
+        };
         let mut data = json!({
             "type": name, "id": incident.to_string(), "kind": "silent", "explanation": explanation,
             "vehicle": incident.vehicle, "vehicles": [incident.vehicle],
             "last_fix": rfc3339(silence.last_fix_ms), "lat": place.lat(), "lon": place.lon(),
-            "zones": self.zones(slice, *place),
+            "zones": zones,
             "slice": slice, "slice_end": rfc3339(self.charter.settings.end_of(slice)),
         });
         if let (Some(rule), Some(fields)) = (incident.subject.rule(), data.as_object_mut()) {

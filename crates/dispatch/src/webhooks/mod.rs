@@ -1,7 +1,7 @@
 //! Webhooks in the Standard Webhooks format.
 //!
-//! There is no queue: each endpoint is a cursor into the alert feed, so one that is down costs no
-//! space and loses nothing. The coordinator runs a task for each, and saves its progress in the
+//! There is no queue: each endpoint is a cursor into the alert feed, and one into the ledger of alarms
+//! (its [`lane`]), so one that is down costs next to no space and loses nothing. The coordinator runs a task for each, and saves its progress in the
 //! records; the next coordinator carries on from there, and may repeat a few messages.
 //!
 //! A drill posts nothing, since it has its original's endpoints and none of its traffic.
@@ -10,6 +10,7 @@ mod assessed;
 pub mod change;
 mod delivery;
 pub mod endpoints;
+mod lane;
 mod memory;
 mod message;
 mod policy;

@@ -81,7 +81,7 @@ pub fn members_in(roster: &Roster, id: &IncidentId) -> Vec<Vehicle> {
 }
 
 /// Whether a ruling records that a member had a tag.
-fn lists(ruling: &Ruling, tag: &Tag) -> bool {
+pub fn lists(ruling: &Ruling, tag: &Tag) -> bool {
     let none = Tagged::default();
     Tagged { watched: ruling.watched, ..none }.has(tag)
         || ruling.owners.iter().any(|owner| Tagged { owner, ..none }.has(tag))

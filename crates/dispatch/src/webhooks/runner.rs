@@ -11,11 +11,13 @@ use std::time::Duration;
 use convoy_core::{Event, EventType, GroupChange, GroupEvent, Kind, Roster, Slice, SliceEvents};
 use convoy_service::wire::{Cursor, Losses};
 use convoy_service::{Charter, Result, ServiceError};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::assessed::Assessed;
 use super::delivery::Delivery;
 use super::endpoints::{self, Endpoint};
+use super::lane::{self, Gate};
 use super::memory::{HeldEvent, Memory, Next};
 use super::message::{Message, Writer};
 use super::policy::{Judge, Notice, members_in};
@@ -35,12 +37,19 @@ use convoy_triage::{IncidentId, IncidentKind, is_end};
 const FEED_WAIT: Duration = Duration::from_secs(10);
 const RESTART_GAP: Duration = Duration::from_millis(200);
 
-/// Returns once the endpoint has been changed.
+/// Runs both of an endpoint's lanes, and returns once it has been changed.
 pub async fn run(dispatch: Arc<Dispatch>, rosters: Arc<Rosters>, endpoint: Stored<Endpoint>) {
     let (name, version, endpoint) = (endpoint.name, endpoint.version, Arc::new(endpoint.value));
+    let parallel = lane::insist(|| endpoints::parallel(&*dispatch.service, &name)).await.into();
+    let gate = Arc::new(Gate::new(parallel));
+    // In a task of its own, so that the work on a large slice does not delay it.
+    let (mut alarms, stored) =
+        (JoinSet::new(), Stored { name: name.clone(), version, value: endpoint.clone() });
+    alarms.spawn(lane::own::run(dispatch.clone(), stored, gate.clone()));
     loop {
         let outcome = async {
-            let mut runner = Runner::load(&dispatch, &rosters, &name, &endpoint).await?;
+            let mut runner =
+                Runner::load(&dispatch, &rosters, &name, &endpoint, (parallel, &gate)).await?;
             let outcome = runner.follow(version).await;
             // Retention may have taken the slice's events, or only its groups, which may also be lost.
             if let Err(ServiceError::NotFound(_)) = outcome {
@@ -87,12 +96,14 @@ impl<'a> Runner<'a> {
         rosters: &'a Rosters,
         name: &'a str,
         endpoint: &'a Arc<Endpoint>,
+        (parallel, gate): (usize, &Arc<Gate>),
     ) -> Result<Self> {
         let service = &*dispatch.service;
         let delivery = Delivery {
             descent: super::until_live(service).await,
             sender: endpoint.sender().map_err(ServiceError::Rejected)?,
-            parallel: endpoints::parallel(service, name).await?.into(),
+            parallel,
+            gate: gate.clone(),
         };
         let state = State::load(service, name).await?;
         let (charter, through) = (service.charter()?, state.progress.after.through());
@@ -116,18 +127,9 @@ impl<'a> Runner<'a> {
     async fn follow(&mut self, version: u64) -> Result<()> {
         let (service, key) =
             (&*self.dispatch.service, [endpoints::PREFIX, self.state.name].concat());
-        let mut urgent = self.dispatch.triage.urgent.subscribe();
         loop {
             let after = self.state.progress.after.through();
-            let page = tokio::select! {
-                biased;
-                page = service.feed(Some(after), FEED_WAIT) => page,
-                _ = urgent.changed() => {
-                    let alerts = urgent.borrow_and_update().clone();
-                    self.foretell(alerts, (&key, version)).await?;
-                    continue;
-                }
-            };
+            let page = service.feed(Some(after), FEED_WAIT).await;
             // The feed stops at a lost file, and its refusal names the cursor that gets past it.
             if let Err(ServiceError::Rejected(cause)) = &page {
                 super::delivery::note_failure(&mut self.state, cause.clone(), Vec::new()).await?;
@@ -161,47 +163,7 @@ impl<'a> Runner<'a> {
                 self.state.save_if_due().await?;
             }
             self.state.save().await?;
-            urgent.mark_changed();
         }
-    }
-
-    /// Delivers alerts that its next slice will raise. The memory keeps them from being sent again then.
-    async fn foretell(
-        &mut self,
-        mut alerts: Vec<Assessment>,
-        (key, version): (&str, u64),
-    ) -> Result<()> {
-        let (service, after) = (&*self.dispatch.service, self.state.progress.after);
-        alerts.retain(|it| Cursor::after_slice(it.slice - 1) == after);
-        if alerts.is_empty()
-            || self.state.progress.remembered() != after
-            || !self.endpoint.filter.types.is_empty()
-        {
-            return Ok(());
-        }
-        let rules = &*self.dispatch.rules.current(service).await?;
-        if store::get::<()>(service, key).await?.is_none_or(|it| it.version != version) {
-            return Ok(());
-        }
-        let (mut memory, mut messages) = (self.state.memory().clone(), Vec::new());
-        let (charter, assessed, none) = (&*self.charter, &*self.assessed.latest, Roster::default());
-        let terms = (&self.endpoint.filter, rules, &*self.past.1);
-        let judge = Judge::new(charter, terms, after.through() + 1, assessed, &none);
-        for (it, silence) in alerts.iter().filter_map(|it| Some((it, it.silence?))) {
-            if memory.hear(
-                &judge,
-                it,
-                IncidentKind::Guard,
-                std::slice::from_ref(&it.incident.vehicle),
-            ) {
-                let mut message =
-                    Writer { charter, rules, assessed }.of_silence(it, silence, it.slice);
-                message.receipt.learnt.push(memory.entry(&it.incident));
-                messages.push(message);
-            }
-        }
-        self.delivery.deliver(&mut self.state, &mut messages.into_iter()).await?;
-        self.state.save().await
     }
 
     /// The first slice in which a message may be due, if none before `limit` has events.
@@ -371,7 +333,7 @@ impl<'a> Runner<'a> {
         let after = self.state.progress.after;
         let writer = Writer { charter: &self.charter, rules, assessed: &self.assessed.latest };
         for first in voided::among(&self.delivery.descent, after.slice + 1..=slice) {
-            // What the original foretold of that slice is voided too, and so must be told again.
+            // What an original of release 0.6.1 foretold of that slice is voided too, and so must be told again.
             let told = self.state.memory().told.iter();
             let foretold = told.filter(|(id, it)| id.group().is_none() && it.since == Some(first));
             let mut message = writer.of_restore(first);
@@ -473,9 +435,14 @@ impl<'a> Runner<'a> {
         for assessment in assessed.values() {
             let id = &assessment.incident;
             if let Some(silence) = assessment.silence {
+                // An alarm's end is due here only if release 0.6.1 has sent its start.
+                if assessment.is_from_ledger() && silence.ended.is_none() {
+                    continue;
+                }
                 let members = std::slice::from_ref(&id.vehicle);
                 // Only its end may show that it is out of its mute.
-                let open = (silence.ended.is_some() && assessment.slice == slice).then(|| {
+                let may_start = assessment.slice == slice && !assessment.is_from_ledger();
+                let open = (silence.ended.is_some() && may_start).then(|| {
                     let silence = Some(Silence { ended: None, ..silence });
                     Assessment { silence, ..Assessment::clone(assessment) }
                 });

@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::lane;
 use super::memory::{Entry, Held, HeldEvent, Memory, Told};
 use crate::store::{self, Stored};
 use convoy_triage::IncidentId;
@@ -70,6 +71,14 @@ impl Progress {
         self.remembered = Some(cursor);
     }
 
+    /// Makes it that of both lanes, to be shown.
+    pub fn add_alarms(&mut self, alarms: &lane::Progress) {
+        self.after = alarms.hold_back(self.after);
+        self.delivered += alarms.delivered;
+        self.problem = alarms.problem.clone().or(self.problem.take());
+        self.lost_slices += alarms.losses;
+    }
+
     /// Returns whether there was one.
     pub fn clear_problem(&mut self) -> bool {
         self.releasing.clear();
@@ -111,7 +120,7 @@ fn held_prefix(name: &str) -> String {
     format!("held/{name}\t")
 }
 
-async fn read_by_id<T: DeserializeOwned>(
+pub async fn read_by_id<T: DeserializeOwned>(
     service: &dyn Service,
     prefix: &str,
 ) -> Result<BTreeMap<IncidentId, T>> {
@@ -122,7 +131,7 @@ async fn read_by_id<T: DeserializeOwned>(
 }
 
 /// The records to write, and those to remove, that turn one map into another.
-fn difference<T: PartialEq + Serialize>(
+pub fn difference<T: PartialEq + Serialize>(
     prefix: &str,
     old: &BTreeMap<IncidentId, T>,
     new: &BTreeMap<IncidentId, T>,
@@ -133,6 +142,11 @@ fn difference<T: PartialEq + Serialize>(
         changed.map(|(id, value)| store::put(format!("{prefix}{id}"), value)).collect(),
         gone.map(|id| store::remove(format!("{prefix}{id}"))).collect(),
     ]
+}
+
+pub async fn cursor(service: &dyn Service, name: &str) -> Result<Option<Cursor>> {
+    let progress = store::get::<Progress>(service, &format!("{PROGRESS_PREFIX}{name}")).await?;
+    Ok(progress.map(|it| it.value.after))
 }
 
 /// The changes that move an endpoint to a cursor, or with `None` forget it.

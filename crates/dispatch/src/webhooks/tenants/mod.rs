@@ -3,6 +3,7 @@
 //! There may be thousands, so unlike the service's own endpoints they judge nothing and remember nothing
 //! but a cursor and the [`parked`] groups. Only admins set them, since a URL makes the coordinator call any address.
 
+mod alarms;
 mod parked;
 pub mod runner;
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::change::{CA_BYTES_MAX, WebhookSecret, check_cursor, check_url, unknown};
+use super::lane;
 use super::send::{Sender, new_secret};
 use crate::input::{Named, check_length};
 use crate::{Shared, store};
@@ -41,6 +43,9 @@ struct Endpoint {
     /// It gets a new one with each new `start`.
     serial: u64,
     start: Cursor,
+    /// The same in the ledger of alarms, and the slices that an admin's `after` leaves out there.
+    alarms_start: u64,
+    alarms_skipped_through: Option<Slice>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -63,6 +68,15 @@ struct Progress {
 impl Place {
     fn at(after: Cursor) -> Self {
         Self { after, problem: None, lost_slices: 0 }
+    }
+
+    /// That of both lanes, to be shown.
+    fn with_alarms(self, alarms: &lane::Progress) -> Self {
+        Self {
+            after: alarms.hold_back(self.after),
+            problem: alarms.problem.clone().or(self.problem),
+            lost_slices: self.lost_slices + alarms.losses,
+        }
     }
 }
 
@@ -125,6 +139,11 @@ pub async fn put(
     if let Some(after) = new.after {
         check_cursor(service, after, now).await?;
     }
+    let alarms_skipped_through = new.after.map(Cursor::through);
+    let alarms_start = match alarms_skipped_through {
+        Some(slice) => crate::alarms::cursor_after(service, slice).await?,
+        None => crate::alarms::last(service).await?,
+    };
     let plan = || async {
         let (version, mut head, old) = read(service, &key).await?;
         (head.count, head.last_serial) =
@@ -133,10 +152,16 @@ pub async fn put(
             let why = format!("a cluster holds {ENDPOINTS_MAX} tenants' webhooks");
             return Err(ServiceError::Rejected(why));
         }
-        let stays = old.as_ref().filter(|_| new.after.is_none()).map(|it| (it.serial, it.start));
-        let (serial, start) = stays.unwrap_or((head.last_serial, new.after.unwrap_or(now)));
-        let secret = old.filter(|_| new.secret.is_none()).map_or(fresh.clone(), |it| it.secret);
-        let endpoint = Endpoint { url: new.url.clone(), secret, ca: new.ca.clone(), serial, start };
+        let kept = old.as_ref().filter(|_| new.secret.is_none());
+        let secret = kept.map_or(&fresh, |it| &it.secret).clone();
+        let (url, ca) = (new.url.clone(), new.ca.clone());
+        let endpoint = match old.filter(|_| new.after.is_none()) {
+            Some(old) => Endpoint { url, secret, ca, ..old },
+            None => {
+                let (serial, start) = (head.last_serial, new.after.unwrap_or(now));
+                Endpoint { url, secret, ca, serial, start, alarms_start, alarms_skipped_through }
+            }
+        };
         let changes = vec![store::swap(HEAD_KEY, version, &head), store::put(&key, &endpoint)];
         Ok((changes, String::new(), WebhookSecret { secret: endpoint.secret }))
     };
@@ -203,10 +228,12 @@ pub async fn list(
 ) -> Result<Json<TenantWebhooks>, ApiError> {
     let service = &*dispatch.service;
     let (_, progress) = store::get_or_default::<Progress>(service, PROGRESS_KEY).await?;
+    let (_, alarms) = store::get_or_default::<alarms::Saved>(service, alarms::PROGRESS_KEY).await?;
     let (endpoints, published) =
         (store::all::<Endpoint>(service, PREFIX).await?, service.published().await?);
     let webhooks = endpoints.into_iter().map(|it| {
-        let Place { after, problem, lost_slices } = progress.of(&it.value);
+        let Place { after, problem, lost_slices } =
+            progress.of(&it.value).with_alarms(&alarms.of(&it.value));
         let lag_slices = (published - after.through()).max(0);
         TenantWebhook {
             tenant: it.name,

@@ -15,9 +15,11 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::super::delivery::{RETRY_GAP_FIRST, back_off};
+use super::super::lane::{Outbox, Post};
 use super::super::runner::first_readable;
 use super::super::send::{Failure, Sender};
 use super::super::{restated, voided};
+use super::alarms::{self, Lanes, TenantLane};
 use super::parked::{self, Parked};
 use super::{Endpoint, HEAD_KEY, Head, PREFIX, PROGRESS_KEY, Place, Progress};
 use crate::{Dispatch, store};
@@ -26,6 +28,8 @@ const SAVE_GAP: Duration = Duration::from_secs(2);
 /// By how often an endpoint has failed in a row: never, once, or more. So one that has a hiccup does not
 /// queue behind the dead ones, whose tries take 15 s each.
 const CONNECTIONS_MAX: [usize; 3] = [1_024, 128, 128];
+/// Alarms have their own, for first tries and for retries.
+const ALARM_CONNECTIONS_MAX: [usize; 2] = [512, 128];
 /// So soon a first try gives way, if all connections are taken. Thousands of endpoints may share a host that dies.
 const CROWDED_TIME_MAX: Duration = Duration::from_secs(2);
 /// Thousands may fail at once, and status has a line for each that it is told of.
@@ -36,24 +40,31 @@ struct Shared {
     descent: Descent,
     feed: TenantFeed,
     connections: [Semaphore; 3],
+    lanes: Lanes,
+    alarm_connections: [Semaphore; 2],
 }
 
 struct Running {
     tenant: Tenant,
     endpoint: Endpoint,
     place: Arc<Mutex<Place>>,
+    alarms: Arc<TenantLane>,
     _task: JoinSet<()>,
 }
 
 /// Keeps in `troubled` the endpoints that status is to show.
 pub async fn run(dispatch: &Arc<Dispatch>, troubled: &Mutex<Vec<WebhookStatus>>) {
+    let descent = super::super::until_live(&*dispatch.service).await;
     let shared = Arc::new(Shared {
-        descent: super::super::until_live(&*dispatch.service).await,
+        lanes: Lanes::new(dispatch.clone(), descent.clone()),
+        alarm_connections: ALARM_CONNECTIONS_MAX.map(Semaphore::new),
+        descent,
         dispatch: dispatch.clone(),
         feed: TenantFeed::new(dispatch.service.clone(), dispatch.clone()),
         connections: CONNECTIONS_MAX.map(Semaphore::new),
     });
-    let mut tasks = Tasks::default();
+    let (mut tasks, mut dealer, of_dealer) = (Tasks::default(), JoinSet::new(), shared.clone());
+    dealer.spawn(async move { of_dealer.lanes.run().await });
     loop {
         if let Err(error) = tasks.tend(&shared).await {
             tracing::debug!(%error, "cannot tend the tenants' webhooks");
@@ -76,7 +87,7 @@ impl Tasks {
     /// Those that fail, lag or have lost slices, the furthest behind first.
     fn troubled(&self, published: Slice) -> Vec<WebhookStatus> {
         let all = self.running.values().map(|it| {
-            let place = it.place.lock();
+            let place = it.place.lock().clone().with_alarms(&it.alarms.lane.look(Outbox::progress));
             WebhookStatus {
                 name: format!("tenant/{}", it.tenant),
                 lag_slices: (published - place.after.through()).max(0),
@@ -101,6 +112,7 @@ impl Tasks {
         }
         let (saved_version, saved) =
             store::get_or_default::<Progress>(service, PROGRESS_KEY).await?;
+        let alarms = store::get_or_default::<alarms::Saved>(service, alarms::PROGRESS_KEY).await?;
         if version != self.version {
             let endpoints = store::all::<Endpoint>(service, PREFIX).await?;
             let mut old = std::mem::take(&mut self.running);
@@ -108,13 +120,18 @@ impl Tasks {
                 let Ok(tenant) = Tenant::try_from(name) else { continue };
                 let running = match old.remove(&endpoint.serial) {
                     Some(running) if running.endpoint == endpoint => running,
-                    Some(running) => start(shared, tenant, running.place.lock().clone(), endpoint),
-                    None => start(shared, tenant, saved.of(&endpoint), endpoint),
+                    old => {
+                        let place =
+                            old.map_or_else(|| saved.of(&endpoint), |it| it.place.lock().clone());
+                        start(shared, tenant, (place, &alarms.1), endpoint)
+                    }
                 };
                 self.running.insert(running.endpoint.serial, running);
             }
             self.version = version;
         }
+        let is_running = |serial| self.running.contains_key(&serial);
+        shared.lanes.save(alarms, last_serial, is_running).await?;
         let places = self.running.iter().map(|(serial, it)| (*serial, it.place.lock().clone()));
         let mut others = BTreeMap::from_iter(places);
         let through = others.values().map(|it| it.after.through()).max().unwrap_or_default();
@@ -127,23 +144,33 @@ impl Tasks {
     }
 }
 
-fn start(shared: &Arc<Shared>, tenant: Tenant, place: Place, endpoint: Endpoint) -> Running {
+fn start(
+    shared: &Arc<Shared>,
+    tenant: Tenant,
+    (place, saved): (Place, &alarms::Saved),
+    endpoint: Endpoint,
+) -> Running {
+    let alarms = shared.lanes.open(&tenant, &endpoint, saved);
     let (place, mut task) = (Arc::new(Mutex::new(place)), JoinSet::new());
     let follower = Follower {
         shared: shared.clone(),
         tenant: tenant.clone(),
         endpoint: endpoint.clone(),
         place: place.clone(),
+        alarms: alarms.clone(),
     };
+    task.spawn(follower.clone().send_alarms());
     task.spawn(follower.follow());
-    Running { tenant, endpoint, place, _task: task }
+    Running { tenant, endpoint, place, alarms, _task: task }
 }
 
+#[derive(Clone)]
 struct Follower {
     shared: Arc<Shared>,
     tenant: Tenant,
     endpoint: Endpoint,
     place: Arc<Mutex<Place>>,
+    alarms: Arc<TenantLane>,
 }
 
 fn failure(cause: impl ToString) -> Failure {
@@ -158,7 +185,32 @@ async fn is_in_the_way(queue: &Semaphore) {
     }
 }
 
+/// One attempt. A first one gives way if it is slow, and holds a connection of a queue that has no other.
+async fn post_in_turn(
+    sender: &Sender,
+    (id, body): (&str, &[u8]),
+    queue_of_first: Option<&Semaphore>,
+) -> std::result::Result<(), Failure> {
+    let Some(queue) = queue_of_first else { return sender.post(id, body).await };
+    tokio::select! {
+        posted = sender.post(id, body) => posted,
+        () = is_in_the_way(queue) => Err(failure("it was slow to answer while others waited")),
+    }
+}
+
 impl Follower {
+    async fn send_alarms(self) {
+        let (Endpoint { url, secret, ca, .. }, shared) = (&self.endpoint, &*self.shared);
+        let post = |post: Arc<Post>, is_retry: bool| async move {
+            let queue = &shared.alarm_connections[usize::from(is_retry)];
+            let _turn = queue.acquire().await;
+            let sender = Sender::new(url, secret, ca.as_deref()).map_err(failure)?;
+            post_in_turn(&sender, (&post.id, &post.body), (!is_retry).then_some(queue)).await
+        };
+        let alarms = &*self.alarms;
+        tokio::join!(alarms.lane.send(&alarms.gate, post), shared.lanes.catch_up(alarms));
+    }
+
     async fn follow(self) {
         let (mut gap, mut parked) = (RETRY_GAP_FIRST, None);
         loop {
@@ -273,13 +325,9 @@ impl Follower {
             let id = format!("{}_{}_{slice}_{key}", shared.descent.timeline_of(slice), self.tenant);
             let body =
                 json!({ "type": data["type"], "timestamp": data["slice_end"], "data": data });
-            let body = body.to_string();
-            tokio::select! {
-                posted = sender.post(&id, body.as_bytes()) => posted?,
-                () = is_in_the_way(queue), if std::ptr::eq(queue, &shared.connections[0]) => {
-                    return Err(failure("it was slow to answer while others waited"));
-                }
-            }
+            let _turn = self.alarms.gate.acquire().await;
+            let of_first = std::ptr::eq(queue, &shared.connections[0]).then_some(queue);
+            post_in_turn(&sender, (&id, body.to_string().as_bytes()), of_first).await?;
             self.reach(*cursor);
             *events = rest;
         }
