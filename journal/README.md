@@ -137,6 +137,7 @@ found it, its cause, the fix and what that cost.
 | [runbook](runbook.md) | What failed when the runbook was followed on new machines. |
 | [backup](backup.md) | Backing up a running cluster. |
 | [rolling-upgrades](rolling-upgrades.md) | The cluster version, which lets nodes be upgraded one at a time. |
+| [one-commit-with-the-entry](one-commit-with-the-entry.md) | Orders and destinations share a commit with their entries in the log, which names all that changed. |
 | [one-stop](one-stop.md) | Why the upgrade from 0.5.0 takes one stop; the registry of calls; the table of logs. |
 
 ## Testing

@@ -5,6 +5,8 @@ although both were confirmed (N11), and nine faults in the console (C1 to C9). N
 
 ## The log
 
+Entering first or afterwards, and the cut lists, have [since been replaced](one-commit-with-the-entry.md).
+
 Destinations, past trips, settings and retention had no entry. That of tags was a count, appended after the commits, so a node that died between them left none.
 
 | option | verdict |

@@ -1,6 +1,6 @@
 # S8: the log of changes leaves some things out
 
-State: open
+State: fixed, by [one commit for a change and its entry](../one-commit-with-the-entry.md). The rest is as it was found.
 
 **Found by** a model that reviewed release 0.6.0.
 

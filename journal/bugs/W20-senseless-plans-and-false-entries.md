@@ -1,6 +1,6 @@
 # W20: senseless plans are taken, and the log can be wrong
 
-State: partly fixed
+State: fixed, by [one commit for a change and its entry](../one-commit-with-the-entry.md). The rest is as it was found.
 
 **Found by** a model that reviewed release 0.6.0.
 

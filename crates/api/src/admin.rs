@@ -8,7 +8,6 @@ use axum::response::IntoResponse;
 use convoy_core::Slice;
 use convoy_service::{Charter, ClusterStatus, Order, TIMELINE_HEADER};
 
-use crate::change::log_ahead;
 use crate::extract::vehicle_id;
 use crate::{Allowed, ApiError, ApiState, Change, ErrorBody, JsonBody, log_read, scope};
 
@@ -27,10 +26,9 @@ fn of_settings(
     let slice = from_slice.unwrap_or(charter.settings.closed_at(change.at_ms) + LEAD_SLICES);
     let old = serde_json::json!(charter.at(slice).settings);
     let was = values.keys().filter_map(|name| Some(format!("{name} {}", old.get(name)?.as_f64()?)));
-    let was = Vec::from_iter(was).join("; ");
     let new = values.iter().map(|(name, value)| format!("{name} {value}"));
     let from = from_slice.map(|slice| format!(", from slice {slice}")).unwrap_or_default();
-    change.with(Change::list(new, values.len()) + &from).replacing(was)
+    change.with(Change::list(new) + &from).replacing(Change::list(was))
 }
 
 /// Drain, remove or recover a node, change settings or retention, erase a vehicle, or back up
@@ -57,38 +55,40 @@ pub async fn post(
     }
     let key = headers.get("idempotency-key").map_or(&[][..], |key| key.as_bytes());
     let (service, by) = (&*api.service, admin.name.clone());
-    let obey = service.order_once(order.clone(), key);
     match &order {
+        // It is carried out on many logs, so no one commit can hold it and its entry.
         Order::Erase { vehicle } => {
             vehicle_id(vehicle)?;
             service.learn_time().await?;
             let change = Change::new(by, service.stamp_ms().await?, "erasure.ordered", vehicle);
-            log_ahead(service, change, obey).await?;
+            service.append(Vec::new(), change.append()).await?;
+            service.order_once(order.clone(), key).await?;
+            log_read(&api.service, Change { what: "erasure.taken".into(), ..change }).await;
         }
         Order::Set { values, from_slice } => {
             service.learn_time().await?;
-            let (status, now_ms) = (service.status().await?, service.stamp_ms().await?);
-            let change = Change::new(by, now_ms, "settings.ordered", "");
-            log_ahead(service, of_settings(change, &status.charter, values, *from_slice), obey)
-                .await?;
+            let change = Change::new(by, service.stamp_ms().await?, "settings.ordered", "");
+            let describe = |status: &ClusterStatus| {
+                of_settings(change.clone(), &status.charter, values, *from_slice).append()
+            };
+            service.order_logged(order.clone(), key, &describe).await?;
         }
-        // It may be what frees a full disk, so it never waits for room in the log.
         Order::Retain { seconds }
         | Order::RetainFixes { seconds }
         | Order::RetainAlerts { seconds } => {
-            let ClusterStatus { retention_s, fixes_retention_s, now_ms, .. } =
-                service.status().await?;
-            obey.await?;
             let of = match order {
                 Order::RetainFixes { .. } => "fixes",
                 Order::RetainAlerts { .. } => "alerts",
                 _ => "alerts and fixes",
             };
-            let was = format!("alerts {retention_s} s, fixes {fixes_retention_s} s");
-            let change = Change::new(by, now_ms, "retention.set", of).with(format!("{seconds} s"));
-            log_read(&api.service, change.replacing(was)).await;
+            let change = Change::new(by, service.stamp_ms().await?, "retention.set", of);
+            let describe = |ClusterStatus { retention_s, fixes_retention_s, .. }: &_| {
+                let was = format!("alerts {retention_s} s, fixes {fixes_retention_s} s");
+                change.clone().with(format!("{seconds} s")).replacing(was).append()
+            };
+            service.order_logged(order.clone(), key, &describe).await?;
         }
-        _ => obey.await?,
+        _ => service.order_once(order.clone(), key).await?,
     }
     tracing::info!(?order, by = admin.name, "took an order");
     let timeline = api.service.timeline().ok().map(|name| [(TIMELINE_HEADER, name)]);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use convoy_core::Millis;
 use convoy_core::time::rfc3339;
-use convoy_service::{Append, HOUR_MS, Ledger, LedgerEntry, LedgerQuery, Service, ServiceError};
+use convoy_service::{Append, Ledger, LedgerEntry, LedgerQuery, Service};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -15,8 +15,10 @@ use crate::access::quota::ASKING;
 /// Positions must be readable while the control log is down, so a reader does not wait long for that.
 const LOG_TIME_MAX: Duration = Duration::from_secs(1);
 const RETRY_GAP: Duration = Duration::from_secs(1);
-/// A crowded log refuses large entries first, and those must not be these.
-const LIST_BYTES_MAX: usize = 6_000;
+/// Longer words go on in further entries, so that a page of the log stays small.
+const WORDS_BYTES_MAX: usize = 15_000;
+/// The first byte of an entry of the releases up to 0.6.1, which is plain JSON.
+const PLAIN: u8 = 2;
 
 /// Somebody has changed a setting, or exported data.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,34 +34,47 @@ pub struct Change {
     /// What the change replaced, likewise.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub was: String,
+    /// Whether its words go on from those of the entry before.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub continues: bool,
+}
+
+/// Cuts words into pieces that each fit an entry, between the items of a list where it can.
+fn pieces(mut words: &str) -> Vec<&str> {
+    let mut pieces = Vec::new();
+    while words.len() > WORDS_BYTES_MAX {
+        let most = &words[..words.floor_char_boundary(WORDS_BYTES_MAX)];
+        let (piece, rest) = words.split_at(most.rfind("; ").map_or(most.len(), |at| at + 2));
+        pieces.push(piece);
+        words = rest;
+    }
+    pieces.push(words);
+    pieces
 }
 
 impl Change {
-    /// The first byte of its entry. That of an action on an incident is 1.
-    const FORMAT: u8 = 2;
-
     /// `by` is the token's name, if there is a token.
     pub fn new(by: Option<String>, at_ms: Millis, what: &str, subject: &str) -> Self {
         let by = by.unwrap_or_else(|| "local".into());
         let (detail, was) = Default::default();
-        Self { by, at_ms, what: what.into(), subject: subject.into(), detail, was }
+        Self {
+            by,
+            at_ms,
+            what: what.into(),
+            subject: subject.into(),
+            detail,
+            was,
+            continues: false,
+        }
     }
 
     pub fn replacing(self, was: String) -> Self {
         Self { was, ..self }
     }
 
-    /// Names as many of `count` items as an entry has room for, and counts the rest.
-    pub fn list(items: impl IntoIterator<Item = String>, count: usize) -> String {
-        let mut bytes = 0;
-        let mut named = Vec::from_iter(items.into_iter().take_while(|item| {
-            bytes += item.len();
-            bytes <= LIST_BYTES_MAX
-        }));
-        if named.len() < count {
-            named.push(format!("and {} more", count - named.len()));
-        }
-        named.join("; ")
+    /// The words for a list.
+    pub fn list(items: impl IntoIterator<Item = String>) -> String {
+        Vec::from_iter(items).join("; ")
     }
 
     pub fn with(self, detail: impl Into<String>) -> Self {
@@ -68,37 +83,31 @@ impl Change {
 
     /// Within a tenant's request, the entry counts towards that tenant's share of the log.
     pub fn append(&self) -> Append {
-        let mut value = vec![Self::FORMAT];
-        serde_json::to_writer(&mut value, self).expect("a vector has room");
-        let hour = Some(self.at_ms / HOUR_MS);
         let key = ASKING.try_with(|it| format!("{}{it}", LedgerEntry::BY_TENANT));
-        let entry = LedgerEntry { hour, key: key.unwrap_or_default(), value: value.into() };
-        Append { ledger: Ledger::Actions, if_last: None, entries: vec![entry] }
+        let key = key.unwrap_or_default();
+        let (details, wases) = (pieces(&self.detail), pieces(&self.was));
+        let entry = |number: usize| {
+            let piece = |all: &[&str]| all.get(number).copied().unwrap_or_default().to_owned();
+            let head = Self::new(Some(self.by.clone()), self.at_ms, &self.what, &self.subject);
+            let part =
+                Self { detail: piece(&details), was: piece(&wases), continues: number > 0, ..head };
+            let json = serde_json::to_vec(&part).expect("a vector has room");
+            // The words of an import of millions of tags would not fit the log's room otherwise.
+            let body = zstd::bulk::compress(&json, 1).expect("a vector has room");
+            LedgerEntry::dated(key.clone(), self.at_ms, &body)
+        };
+        let entries = (0..details.len().max(wases.len())).map(entry).collect();
+        Append { ledger: Ledger::Actions, if_last: None, entries }
     }
 
     /// `None` if the entry is something else.
     pub fn read(entry: &LedgerEntry) -> Option<Self> {
-        serde_json::from_slice(entry.value.strip_prefix(&[Self::FORMAT])?).ok()
+        let Some((at_ms, body)) = entry.date_and_body() else {
+            return serde_json::from_slice(entry.value.strip_prefix(&[PLAIN])?).ok();
+        };
+        let change = serde_json::from_slice(&zstd::decode_all(body).ok()?).ok()?;
+        Some(Self { at_ms, ..change })
     }
-}
-
-/// Makes a change that cannot be committed together with its entry. The entry goes first, so that
-/// nothing changes without one, and a refusal is entered after it.
-pub(crate) async fn log_ahead(
-    service: &dyn Service,
-    change: Change,
-    make: impl Future<Output = convoy_service::Result<()>>,
-) -> convoy_service::Result<()> {
-    service.append(Vec::new(), change.append()).await?;
-    let outcome = make.await;
-    if let Err(
-        ServiceError::Rejected(why) | ServiceError::NotFound(why) | ServiceError::Overloaded(why),
-    ) = &outcome
-    {
-        let refusal = Change::new(Some(change.by), change.at_ms, "change.refused", &change.what);
-        enter(service, refusal.with(why)).await?;
-    }
-    outcome
 }
 
 /// Enters in the cluster's log that somebody reads positions. If that takes long, it is kept on this

@@ -1,14 +1,37 @@
 //! What route scoring is told beside the fixes: declared destinations and past trips. And its checkpoint.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::body::Bytes;
-use convoy_core::{Millis, RouteInput, RouteInputLine};
+use convoy_core::{Millis, Point, RouteInput, RouteInputLine, Vehicle};
+use convoy_service::Service;
 use convoy_service::wire::{RouteInputs, RouteInputsSaved};
+use tokio::time::timeout;
 
-use crate::change::log_ahead;
 use crate::{
     Allowed, ApiError, ApiState, Change, ErrorBody, JsonBody, Params, Tenant, log_read, scope,
 };
+
+/// Destinations are taken while a shard is down, so they do not wait long to learn the former ones.
+const FORMER_TIME_MAX: Duration = Duration::from_secs(2);
+
+fn bound_for(vehicle: &Vehicle, to: Point) -> String {
+    format!("{vehicle}: to {:.5}, {:.5}", to.lat(), to.lon())
+}
+
+/// In words, the destinations that some inputs replace.
+async fn former(service: &dyn Service, inputs: &[RouteInput]) -> String {
+    let vehicles = inputs.iter().filter_map(|it| Some(it.destination()?.0.clone()));
+    let vehicles = Vec::from_iter(vehicles);
+    if vehicles.is_empty() {
+        return String::new();
+    }
+    match timeout(FORMER_TIME_MAX, service.destinations(vehicles)).await {
+        Ok(Ok(found)) => Change::list(found.iter().map(|(vehicle, to)| bound_for(vehicle, *to))),
+        _ => "unknown, since a shard did not answer".into(),
+    }
+}
 
 /// The entry of some inputs, which are all of one sort.
 fn entry(by: Option<String>, at_ms: Millis, inputs: &[RouteInput]) -> Change {
@@ -19,7 +42,7 @@ fn entry(by: Option<String>, at_ms: Millis, inputs: &[RouteInput]) -> Change {
             Some(format!("from {from} to {to}"))
         }
         _ => input.destination().map(|(vehicle, to)| match to {
-            Some(to) => format!("{vehicle}: to {:.5}, {:.5}", to.lat(), to.lon()),
+            Some(to) => bound_for(vehicle, to),
             None => format!("{vehicle}: withdrawn"),
         }),
     });
@@ -30,7 +53,7 @@ fn entry(by: Option<String>, at_ms: Millis, inputs: &[RouteInput]) -> Change {
         [RouteInput::PastTrip(_), ..] => ("trips.seeded", ""),
         _ => ("destinations.declared", ""),
     };
-    Change::new(by, at_ms, what, subject).with(Change::list(told, inputs.len()))
+    Change::new(by, at_ms, what, subject).with(Change::list(told))
 }
 
 /// Checks every line, and saves them all or none.
@@ -60,8 +83,9 @@ async fn save<N>(
     if inputs.is_empty() {
         service.add_route_inputs(inputs).await?;
     } else {
-        let change = entry(by, service.stamp_ms().await?, &inputs);
-        log_ahead(service, change, service.add_route_inputs(inputs)).await?;
+        let was = former(service, &inputs).await;
+        let change = entry(by, service.stamp_ms().await?, &inputs).replacing(was);
+        service.add_logged_route_inputs(inputs, change.append()).await?;
     }
     Ok(Json(RouteInputsSaved { saved: lines.len() }))
 }

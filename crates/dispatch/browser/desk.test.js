@@ -138,7 +138,7 @@ test("the Log page says what a change replaced", async () => {
   );
   await open("log");
   await page.getByText(/^Was: crowd_above \d+$/).waitFor();
-  await page.locator("tr").filter({ hasText: "change refused" }).getByText("slice_ms").waitFor();
+  assert.equal(await page.locator("tr").filter({ hasText: "slice_ms" }).count(), 0);
 });
 
 test("an incident says when it stopped, how long it was, and when its alert came", async () => {

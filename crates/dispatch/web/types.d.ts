@@ -75,6 +75,7 @@ interface LogEntry {
   subject: string;
   detail: string;
   was: string;
+  continues: boolean;
 }
 
 interface Motion {

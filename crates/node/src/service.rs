@@ -255,7 +255,15 @@ impl Service for Node {
     }
 
     async fn add_route_inputs(&self, inputs: Vec<RouteInput>) -> Result<()> {
-        Ok(AddInputs::send(&self.control, &inputs).await?)
+        Ok(AddInputs { entry: None }.send(&self.control, &inputs).await?)
+    }
+
+    async fn add_logged_route_inputs(&self, inputs: Vec<RouteInput>, entry: Append) -> Result<()> {
+        Ok(AddInputs { entry: Some(entry) }.send(&self.control, &inputs).await?)
+    }
+
+    async fn destinations(&self, vehicles: Vec<Vehicle>) -> Result<Vec<(Vehicle, Point)>> {
+        Ok(read::destinations::gather(&self.reads, vehicles).await?)
     }
 
     async fn route_inputs(&self, from: Slice) -> Result<RouteInputsPage> {
@@ -291,6 +299,16 @@ impl Service for Node {
         self.order_once(order, &[]).await
     }
 
+    async fn order_logged(
+        &self,
+        order: Order,
+        key: &[u8],
+        describe: convoy_service::Describe<'_>,
+    ) -> Result<()> {
+        let entry = || async { Ok(Some(describe(&read::status::fetch(&self.reads).await?))) };
+        Ok(steward::give_order(&self.cluster, order, key, entry).await?)
+    }
+
     async fn order_once(&self, order: Order, key: &[u8]) -> Result<()> {
         match order {
             Order::TrustDisk => {
@@ -313,7 +331,9 @@ impl Service for Node {
                 Ok(take_over(&self.histories, Waivers { without_lease, accept_loss }).await?)
             }
             Order::Backup { name } => Ok(backup::take(&self.cluster, name).await?),
-            order => Ok(steward::give_order(&self.cluster, order, key).await?),
+            order => {
+                Ok(steward::give_order(&self.cluster, order, key, || async { Ok(None) }).await?)
+            }
         }
     }
 }

@@ -38,6 +38,20 @@ impl LedgerEntry {
     pub const REVOCATION: &str = "revocation";
     /// With its name after it, the key of a tenant's action. Tenants have a room of their own.
     pub const BY_TENANT: &str = "tenant/";
+    /// The first byte of an entry of [`Ledger::Actions`] whose next eight are its time.
+    const DATED: u8 = 3;
+
+    /// An entry that the store dates anew as it commits it, so that times follow the entries' order.
+    pub fn dated(key: String, at_ms: Millis, body: &[u8]) -> Self {
+        let value = [&[Self::DATED][..], &at_ms.to_le_bytes(), body].concat();
+        Self { hour: Some(at_ms / HOUR_MS), key, value: value.into() }
+    }
+
+    /// The time and the body of such an entry.
+    pub fn date_and_body(&self) -> Option<(Millis, &[u8])> {
+        let (at_ms, body) = self.value.strip_prefix(&[Self::DATED])?.split_first_chunk()?;
+        Some((Millis::from_le_bytes(*at_ms), body))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,6 +60,21 @@ pub struct Append {
     /// The number that the ledger's last entry must have; 0 if it must never have had one.
     pub if_last: Option<u64>,
     pub entries: Vec<LedgerEntry>,
+}
+
+impl Append {
+    /// For a store: as it is committed under this stamp.
+    pub fn stamped(mut self, stamp_ms: Millis) -> Self {
+        if self.ledger != Ledger::Actions {
+            return self;
+        }
+        for entry in &mut self.entries {
+            if let Some((_, body)) = entry.date_and_body().filter(|it| it.0 < stamp_ms) {
+                *entry = LedgerEntry::dated(entry.key.clone(), stamp_ms, body);
+            }
+        }
+        self
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

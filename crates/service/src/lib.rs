@@ -191,6 +191,9 @@ pub enum Order {
 /// The header in which `/v1/status` and `/v1/admin` give [`Service::timeline`].
 pub const TIMELINE_HEADER: &str = "convoy-timeline";
 
+/// Makes an order's entry in the log.
+pub type Describe<'a> = &'a (dyn Fn(&ClusterStatus) -> Append + Sync);
+
 #[async_trait]
 pub trait Service: Send + Sync + 'static {
     /// Fails until this node has joined its cluster.
@@ -442,6 +445,18 @@ pub trait Service: Send + Sync + 'static {
     /// Saves declared destinations and past trips, all or none. Each applies within a few slices.
     async fn add_route_inputs(&self, inputs: Vec<RouteInput>) -> Result<()>;
 
+    /// The same, committed together with their entry in the log.
+    async fn add_logged_route_inputs(&self, inputs: Vec<RouteInput>, entry: Append) -> Result<()> {
+        self.add_route_inputs(inputs).await?;
+        self.append(Vec::new(), entry).await
+    }
+
+    /// Where those of some vehicles that have a declared destination are bound, counting the
+    /// declarations that are still waiting for their slice.
+    async fn destinations(&self, _vehicles: Vec<Vehicle>) -> Result<Vec<(Vehicle, Point)>> {
+        Ok(Vec::new())
+    }
+
     /// A page of the route inputs that apply from a slice or later. It has those of every slice
     /// that was published before the call.
     async fn route_inputs(&self, from: Slice) -> Result<RouteInputsPage>;
@@ -459,5 +474,13 @@ pub trait Service: Send + Sync + 'static {
     /// whichever node takes it.
     async fn order_once(&self, order: Order, _key: &[u8]) -> Result<()> {
         self.order(order).await
+    }
+
+    /// Likewise, for an order of settings or retention. It is committed together with its entry in
+    /// the log, which `describe` makes from the status that the order changes. The entry needs no
+    /// room there, since the order may be what frees some.
+    async fn order_logged(&self, order: Order, key: &[u8], describe: Describe<'_>) -> Result<()> {
+        self.append(Vec::new(), describe(&self.status().await?)).await?;
+        self.order_once(order, key).await
     }
 }

@@ -134,9 +134,14 @@ async fn an_entry_of_tags_names_the_vehicle_the_field_and_both_values() {
 
     let others = (0..2_000).map(|it| json!({ "vehicle": format!("v{it}"), "cargo": "sand" }));
     let rows = others.chain([json!({ "vehicle": "load-7", "watched": false })]);
-    let [_, _, detail, _] = entry_of(&node, post(&node, "/v1/tags", rows.collect())).await;
+    json(post(&node, "/v1/tags", rows.collect()), 200).await;
+    let log = json(node.get("/v1/log?after=1"), 200).await;
+    let entries = log["entries"].as_array().unwrap();
+    let detail = String::from_iter(entries.iter().map(|it| it["detail"].as_str().unwrap()));
     assert!(detail.starts_with("load-7: watched true to false; v"), "{detail}");
-    assert!(detail.ends_with(" more") && detail.len() < 8_000, "{detail}");
+    assert_eq!(detail.split("; ").count(), 2_001);
+    assert!(entries.iter().all(|it| it.to_string().len() < 20_000));
+    assert!(entries.len() > 1 && entries[1..].iter().all(|it| it["continues"] == true));
 }
 
 #[tokio::test]
@@ -146,6 +151,9 @@ async fn destinations_past_trips_settings_and_retention_are_entered() {
     let entry = entry_of(&node, post(&node, "/v1/destinations", to)).await;
     let detail = "load-7: to 51.40000, 10.13000; b: withdrawn";
     assert_eq!(entry, ["destinations.declared", "", detail, ""]);
+    let to = json!([{ "vehicle": "load-7" }]);
+    let [.., was] = entry_of(&node, post(&node, "/v1/destinations", to)).await;
+    assert_eq!(was, "load-7: to 51.40000, 10.13000");
 
     let trip = json!([{ "trip": [[1700000000000_i64, 50, 10], [1700000900000_i64, 50.1, 10]] }]);
     let entry = entry_of(&node, post(&node, "/v1/history", trip)).await;
@@ -201,34 +209,21 @@ async fn entries_say_what_a_mute_a_zone_a_weight_or_a_filter_was() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "S8")]
-async fn open_s8_the_log_names_every_tag_of_an_import() {
+async fn the_log_names_every_tag_of_an_import() {
     let node = Node::open().await;
     json(import(&node, 200, 0), 200).await;
     let log = json(node.get("/v1/log"), 200).await.to_string();
-    assert!((0..200).all(|it| log.contains(&format!("v{it}: "))), "S8");
+    assert!((0..200).all(|it| log.contains(&format!("v{it}: "))));
 }
 
 #[tokio::test]
-async fn the_log_says_that_a_list_does_not_apply_if_it_found_no_room() {
+async fn the_log_has_no_change_that_never_happened() {
+    use convoy_service::ServiceError::{Overloaded, Unavailable};
     let node = Node::open().await;
-    node.fake.script.lock().failure = Some(convoy_service::ServiceError::Overloaded("full".into()));
-    assert_eq!(status(post(&node, "/v1/destinations", json!([{"vehicle": "a"}]))).await, 429);
-    node.fake.script.lock().failure = None;
-    let log = json(node.get("/v1/log"), 200).await;
-    let last = log["entries"].as_array().unwrap().last().unwrap();
-    assert_eq!([&last["what"], &last["detail"]], ["change.refused", "full"]);
-}
-
-#[tokio::test]
-#[should_panic(expected = "W20")]
-async fn open_w20_the_log_ends_with_no_change_that_never_happened() {
-    let node = Node::open().await;
-    node.fake.script.lock().failure =
-        Some(convoy_service::ServiceError::Unavailable("down".into()));
-    assert_eq!(status(post(&node, "/v1/destinations", json!([{"vehicle": "a"}]))).await, 503);
-    node.fake.script.lock().failure = None;
-    let log = json(node.get("/v1/log"), 200).await;
-    let last = log["entries"].as_array().unwrap().last();
-    assert!(last.is_none_or(|it| it["what"] != "destinations.declared"), "W20");
+    for (failure, code) in [(Overloaded("full".into()), 429), (Unavailable("down".into()), 503)] {
+        node.fake.script.lock().failure = Some(failure);
+        assert_eq!(status(post(&node, "/v1/destinations", json!([{"vehicle": "a"}]))).await, code);
+        node.fake.script.lock().failure = None;
+        assert_eq!(json(node.get("/v1/log"), 200).await["entries"], json!([]));
+    }
 }

@@ -531,6 +531,24 @@ impl Service for Fake {
         })
     }
 
+    async fn add_logged_route_inputs(&self, inputs: Vec<RouteInput>, entry: Append) -> Result<()> {
+        self.check()?;
+        self.append(Vec::new(), entry).await?;
+        self.add_route_inputs(inputs).await
+    }
+
+    async fn destinations(
+        &self,
+        vehicles: Vec<Vehicle>,
+    ) -> Result<Vec<(Vehicle, convoy_core::Point)>> {
+        let script = self.script.lock();
+        let latest = |vehicle: Vehicle| {
+            let mut declared = script.route_inputs.iter().filter_map(RouteInput::destination);
+            Some((vehicle.clone(), declared.rfind(|it| *it.0 == vehicle)?.1?))
+        };
+        Ok(vehicles.into_iter().filter_map(latest).collect())
+    }
+
     async fn order(&self, order: Order) -> Result<()> {
         self.script.lock().orders.push(order);
         Ok(())

@@ -590,8 +590,9 @@ async fn a_session_that_names_no_issuer_ends_with_its_provider_and_other_tokens_
         // As release 0.6.0 has left it.
         let mut script = node.fake.script.lock();
         let entry = &mut script.ledgers.get_mut(&convoy_service::Ledger::Actions).unwrap()[0];
-        entry.value =
-            String::from_utf8_lossy(&entry.value).replace("token.made", "person.signed-in").into();
+        let made = convoy_api::Change::read(entry).unwrap();
+        let signed_in = json!(convoy_api::Change { what: "person.signed-in".into(), ..made });
+        entry.value = format!("\x02{signed_in}").into();
         let value =
             json!({"issuer": "https://login.example", "client_id": "c", "roles": {"a": "read"}})
                 .to_string()

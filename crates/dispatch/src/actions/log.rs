@@ -61,12 +61,25 @@ pub struct LogEntry {
     detail: String,
     /// What a change replaced, if anything.
     was: String,
+    /// Whether `detail` and `was` go on from those of the entry before, which had no more room.
+    continues: bool,
 }
 
 impl LogEntry {
     fn read(number: u64, entry: &LedgerEntry) -> Option<Self> {
-        if let Some(Change { by, at_ms, what, subject, detail, was }) = Change::read(entry) {
-            return Some(Self { number, at: stamp(at_ms), by, what, subject, detail, was });
+        if let Some(Change { by, at_ms, what, subject, detail, was, continues }) =
+            Change::read(entry)
+        {
+            return Some(Self {
+                number,
+                at: stamp(at_ms),
+                by,
+                what,
+                subject,
+                detail,
+                was,
+                continues,
+            });
         }
         let Action { incident, state, by, at, note, note_only, .. } =
             store::from_bytes(&entry.value)?;
@@ -84,6 +97,7 @@ impl LogEntry {
             subject: incident,
             detail: note,
             was: String::new(),
+            continues: false,
         })
     }
 }

@@ -163,7 +163,7 @@ pub async fn post(
     };
     let now_ms = service.stamp_ms().await?;
     let logged = Change::new(caller.name, now_ms, "zones.imported", "")
-        .with(Change::list(shapes.keys().cloned(), shapes.len()));
+        .with(Change::list(shapes.keys().cloned()));
     let plan = |rules: &Rules| {
         check(rules).map_err(|it| ServiceError::Rejected(it.cause.error))?;
         zones::save(rules, &shapes, now_ms)

@@ -100,7 +100,7 @@ fn in_words(shape: &Shape) -> String {
 pub fn outlines<'a>(rules: &Rules, names: impl IntoIterator<Item = &'a String>) -> String {
     let zones = Vec::from_iter(names.into_iter().filter_map(|name| rules.zone(name)));
     let told = zones.iter().map(|zone| format!("{}: {}", zone.name, in_words(&zone.shape)));
-    Change::list(told, zones.len())
+    Change::list(told)
 }
 
 /// Create or replace a zone

@@ -19,8 +19,8 @@ fn in_words((vehicle, old, new): &Difference) -> String {
     format!("{vehicle}: {}", told.join(", "))
 }
 
-/// Adds to an entry each tag that differs in some buckets. Where there are too many to name, the
-/// vehicles that were watched come first, and then those that had any tag.
+/// Adds to an entry each tag that differs in some buckets. The vehicles that were watched come
+/// first, and then those that had any tag.
 pub(super) fn tell(entry: Change, old: &Tags, new: &Tags, buckets: &[usize]) -> Change {
     let pairs = Vec::from_iter(buckets.iter().map(|it| (old.bucket(*it), new.bucket(*it))));
     let mut found: Vec<Difference> = Vec::new();
@@ -29,6 +29,6 @@ pub(super) fn tell(entry: Change, old: &Tags, new: &Tags, buckets: &[usize]) -> 
     }
     found.sort_by_key(|(_, was, _)| (!was.watched, *was == Tagged::default()));
     let subject = if let [(vehicle, ..)] = found[..] { vehicle.to_string() } else { String::new() };
-    let detail = Change::list(found.iter().map(in_words), found.len());
+    let detail = Change::list(found.iter().map(in_words));
     Change { subject, ..entry }.with(if found.is_empty() { "no tag changed" } else { &detail })
 }

@@ -12,7 +12,7 @@ pub const KEY: &str = "priorities";
 
 fn in_words(weights: &Weights) -> String {
     let (mut shown, zones) = (serde_json::json!(weights), &weights.risk_zones);
-    shown["risk_zones"] = Change::list(zones.iter().cloned(), zones.len()).into();
+    shown["risk_zones"] = Change::list(zones.iter().cloned()).into();
     shown.to_string()
 }
 

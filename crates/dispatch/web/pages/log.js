@@ -7,9 +7,21 @@ import { clock, explained } from "../words.js";
 import { timeInput } from "./fields.js";
 
 const PAGE_ROWS = 100;
+const SHOWN_CHARACTERS = 600;
+
+/** @param {string} words */
+const folded = (words) =>
+  words.length <= SHOWN_CHARACTERS
+    ? h("div", "quiet", words)
+    : h(
+        "details",
+        "quiet",
+        h("summary", {}, words.slice(0, SHOWN_CHARACTERS)),
+        words.slice(SHOWN_CHARACTERS),
+      );
 
 /** @param {LogEntry} entry */
-function row({ at, by, what, subject, detail, was }) {
+function row({ at, by, what, subject, detail, was, continues }) {
   const named = what.startsWith("incident.")
     ? h("a", { href: incidentLink(subject) }, subject)
     : subject;
@@ -17,8 +29,9 @@ function row({ at, by, what, subject, detail, was }) {
   const deed = [
     `${what.replace(/[._]/g, " ")} `,
     named,
-    h("div", "quiet", told(detail)),
-    was && h("div", "quiet", `Was: ${told(was)}`),
+    continues && "(continued)",
+    folded(told(detail)),
+    was && folded(`Was: ${told(was)}`),
   ];
   return tableRow([[clock(at), h("div", "quiet", by)], deed]);
 }

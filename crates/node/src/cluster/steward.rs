@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::Millis;
 use convoy_replica::NodeId;
-use convoy_service::{Charter, ClusterVersion, Order, ServiceError, VersionChange};
+use convoy_service::{Append, Charter, ClusterVersion, Order, ServiceError, VersionChange};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -194,9 +194,16 @@ pub struct Command {
     number: OrderNumber,
     /// The topology that it is for. So a call that was long under way cannot undo a later order.
     version: u64,
+    entry: Option<Append>,
 }
 
-pub async fn give_order(node: &ClusterNode, order: Order, key: &[u8]) -> Result<()> {
+/// `entry` gives that for the log of changes, if there is one, and is asked again for each version.
+pub async fn give_order<F: Future<Output = Result<Option<Append>>>>(
+    node: &ClusterNode,
+    order: Order,
+    key: &[u8],
+    entry: impl Fn() -> F,
+) -> Result<()> {
     if let Order::TrustDisks = order {
         return lost_logs::trust_disks(node).await;
     }
@@ -204,8 +211,9 @@ pub async fn give_order(node: &ClusterNode, order: Order, key: &[u8]) -> Result<
     let number = node.control.number_order(&order, key);
     let removes_member =
         matches!(&order, Order::Remove { node } if topology.node_at(node).is_some());
-    let mut command = Command { order, number, version: topology.version };
+    let mut command = Command { order, number, version: topology.version, entry: None };
     for _ in 0..ORDER_TRIES_MAX {
+        command.entry = entry().await?;
         match node.ask(CONTROL, &command).await {
             Ok(Some(version)) => command.version = version,
             // It has gone meanwhile, as by this order under an earlier coordinator.
@@ -249,7 +257,11 @@ impl Call for Command {
             obey(&mut next, self.order, &up)?;
             Effect::Topology(next)
         };
-        match control.propose(&control::Command::Order(self.number, effect), &[]).await {
+        let command = match self.entry {
+            Some(entry) => control::Command::LoggedOrder(self.number, effect, entry),
+            None => control::Command::Order(self.number, effect),
+        };
+        match control.propose(&command, &[]).await {
             Err(Fault::Service(ServiceError::Unavailable(_))) => {
                 Ok(Some(node.view()?.topology.version))
             }

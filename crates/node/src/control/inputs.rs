@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use convoy_core::{Millis, RouteInput, Slice};
-use convoy_service::{RouteInputsPage, ServiceError};
+use convoy_core::{Millis, Point, RouteInput, Slice, Vehicle};
+use convoy_service::{Append, RouteInputsPage, ServiceError};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -65,6 +65,11 @@ impl Inputs {
     /// The destinations that have been taken, and have not reached their shards.
     fn uncounted(&self) -> usize {
         self.queues[0].points + self.current.iter().filter(|input| is_declaration(input)).count()
+    }
+
+    /// The destinations and withdrawals that may not have reached their shards, oldest first.
+    pub fn under_way(&self) -> impl Iterator<Item = (&Vehicle, Option<Point>)> {
+        self.current.iter().chain(&self.queues[0].inputs).filter_map(RouteInput::destination)
     }
 
     pub fn waiting(&self) -> usize {
@@ -158,19 +163,22 @@ impl Inputs {
 }
 
 /// Asks the coordinator to queue inputs. The call's body is their list.
-#[derive(Serialize, Deserialize)]
-pub struct AddInputs;
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AddInputs {
+    /// For the log of changes.
+    pub entry: Option<Append>,
+}
 
 impl AddInputs {
     /// The same past trips are always a repeat, but the same destination may be declared anew. So a
     /// list with destinations is followed by a token, which only a resend of this request shares, and by
     /// the newest digest before it. While that one is remembered, so is this request if it was taken.
-    pub async fn send(node: &ControlNode, inputs: &[RouteInput]) -> Result<()> {
+    pub async fn send(self, node: &ControlNode, inputs: &[RouteInput]) -> Result<()> {
         if inputs.iter().any(|input| queue_of(input) == 0) {
             let rest = encode(&(node.token(), node.ask(CONTROL, &NewestDigest).await?));
-            return super::overtaken::declare(node, entry(&inputs, &rest)).await;
+            return super::overtaken::declare(node, self, entry(&inputs, &rest)).await;
         }
-        node.call_group(CONTROL, &AddInputs, entry(&inputs, &[]), PATIENCE).await
+        node.call_group(CONTROL, &self, entry(&inputs, &[]), PATIENCE).await
     }
 }
 
@@ -193,6 +201,9 @@ impl Call for AddInputs {
                 "the cluster is catching up, and would date a destination too early",
             ));
         }
+        if let Some(entry) = &self.entry {
+            control.machine.state.lock().ledgers.admit_beside(0, entry)?;
+        }
         if let Some(tenant) = inputs.first().and_then(sender) {
             let knowledge = control.machine.knowledge().get().await;
             let known = &control.machine.state.lock().school.inputs;
@@ -204,7 +215,9 @@ impl Call for AddInputs {
                 node.tenant_destinations.lock().take(tenant, declared, room, now_ms)?;
             }
         }
-        control.propose(&Command::RouteInputs, &body).await
+        control
+            .propose(&self.entry.map_or(Command::RouteInputs, Command::LoggedInputs), &body)
+            .await
     }
 }
 
@@ -257,8 +270,6 @@ impl Call for ReadInputs {
 
 #[cfg(test)]
 mod tests {
-    use convoy_core::Point;
-
     use super::*;
 
     #[test]

@@ -121,6 +121,11 @@ impl Book {
 impl Ledgers {
     /// Puts off an append that would take the room of others. The leader asks before it logs one.
     fn admit(&self, AppendEntries(changes, append): &AppendEntries) -> convoy_service::Result<()> {
+        self.admit_beside(changes.bytes(), append)
+    }
+
+    /// The same, for an append that comes with so many bytes of records.
+    pub(super) fn admit_beside(&self, bytes: usize, append: &Append) -> convoy_service::Result<()> {
         let Some(book) = self.0.get(&append.ledger) else { return Ok(()) };
         let tenants_bytes: usize = book.tenants_bytes.values().sum();
         let inputs_bytes = self.0.get(&Ledger::Inputs).map_or(0, |it| it.open_bytes);
@@ -128,7 +133,7 @@ impl Ledgers {
             book.open_bytes <= TRIAGE_BYTES_MAX
         } else if append.entries.iter().all(|it| it.key == LedgerEntry::REVOCATION) {
             true
-        } else if changes.bytes() > DECISION_BYTES_MAX && inputs_bytes > INPUTS_BYTES_MAX {
+        } else if bytes > DECISION_BYTES_MAX && inputs_bytes > INPUTS_BYTES_MAX {
             false
         } else if let Some(tenant) = tenant_of(&append.entries) {
             let share = TENANTS_BYTES_MAX.saturating_sub(tenants_bytes) / TENANTS_PARTS;
@@ -142,6 +147,11 @@ impl Ledgers {
             book.open_bytes - tenants_bytes <= OPEN_BYTES_MAX / if is_bulk { 2 } else { 1 }
         };
         has_room.then_some(()).ok_or_else(waits_for_filing)
+    }
+
+    /// Appends entries whose change has been made.
+    pub(super) fn push(&mut self, append: Append) {
+        self.0.entry(append.ledger).or_default().push(append.entries);
     }
 
     /// Makes the changes and appends the entries, or neither.

@@ -9,6 +9,7 @@ pub mod epochs;
 mod home;
 pub mod inputs;
 pub mod ledgers;
+mod logged;
 pub mod overtaken;
 pub mod receipts;
 pub mod reconfigure;
@@ -208,6 +209,10 @@ pub enum Command {
     RestartGroups,
     /// The next slice has yet to close, so no lost copy of this log has published it: see [`resets`].
     PlaceReset,
+    /// An `Order`, with its entry in the log of changes.
+    LoggedOrder(OrderNumber, Effect, convoy_service::Append),
+    /// `RouteInputs`, likewise.
+    LoggedInputs(convoy_service::Append),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -501,7 +506,9 @@ impl Machine for ControlMachine {
         let mut room = 0;
         match command {
             Command::Settle(slice) => self.settle(slice, payload.clone()).await,
-            Command::RouteInputs => room = self.knowledge().get().await.room_for_destinations(),
+            Command::RouteInputs | Command::LoggedInputs(_) => {
+                room = self.knowledge().get().await.room_for_destinations()
+            }
             _ => {}
         }
         let due = {
@@ -533,11 +540,16 @@ impl Machine for ControlMachine {
                 Command::Records(changes) => reply = state.change_records(changes),
                 Command::Retain(periods) => reply = state.set_periods(periods),
                 Command::Order(number, effect) => reply = state.obey(number, effect),
+                Command::LoggedOrder(number, effect, entry) => {
+                    reply = state.obey_logged(number, effect, entry)
+                }
+                Command::LoggedInputs(entry) => reply = state.queue_logged(&payload, room, entry),
                 Command::Tally(tally) => state.tally(tally),
                 Command::Stamp(time_ms) => state.stamp_ms = state.stamp_ms.max(time_ms),
                 Command::Append(entries) => reply = state.append(entries),
                 Command::Change(changes, append) => {
                     let changes = state.records.with_past(changes, state.stamp_of_change_ms());
+                    let append = append.map(|it| it.stamped(state.stamp_of_change_ms()));
                     let State { ledgers, records, .. } = &mut *state;
                     reply = ledgers.change(records, changes, append);
                 }

@@ -49,10 +49,10 @@ impl Declarations {
 }
 
 /// Has the coordinator queue a list with destinations.
-pub async fn declare(node: &ControlNode, body: Bytes) -> Result<()> {
+pub async fn declare(node: &ControlNode, add: AddInputs, body: Bytes) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
     while Instant::now() < deadline {
-        let call = AddInTurn(node.ask(CONTROL, &TakeTurn).await?);
+        let call = AddInTurn(node.ask(CONTROL, &TakeTurn).await?, add.clone());
         if node.call_group(CONTROL, &call, body.clone(), PATIENCE).await? {
             return Ok(());
         }
@@ -73,7 +73,7 @@ impl Call for TakeTurn {
 
 /// [`AddInputs`], unless the turn has passed.
 #[derive(Serialize, Deserialize)]
-pub struct AddInTurn(Turn);
+pub struct AddInTurn(Turn, AddInputs);
 
 impl Call for AddInTurn {
     const LANE: convoy_net::Lane = AddInputs::LANE;
@@ -83,13 +83,13 @@ impl Call for AddInTurn {
         let inputs = decode::<Vec<RouteInput>>(&body);
         let vehicles = inputs.iter().filter_map(RouteInput::destination);
         let vehicles = Vec::from_iter(vehicles.map(|it| xxh3_64(it.0.as_bytes())));
-        let Self((term, since)) = self;
+        let Self((term, since), add) = self;
         if term != node.leading()?.replica.state().term
             || !node.declarations.lock().admit(since, &vehicles)
         {
             return Ok(false);
         }
-        AddInputs.serve(node, body).await.map(|()| true)
+        add.serve(node, body).await.map(|()| true)
     }
 }
 

@@ -3,6 +3,7 @@
 
 pub mod alarms;
 pub mod bell;
+pub mod destinations;
 pub mod erased;
 pub mod evidence;
 pub mod export;
@@ -44,6 +45,8 @@ crate::rpc::calls! {
     145 => tracks::ReadTracks,
     146 => sight::Sight,
     157 => last_saved::ReadLastSaved,
+    158 => destinations::ReadWaiting,
+    159 => destinations::ReadDeclared,
     147 => status::ReadStatus,
     148 => published::ReadPublished,
     149 => find::Find,

@@ -59,7 +59,7 @@ pub struct State {
     pub trips: ShardTrips,
     pub sleepers: Sleepers,
     /// The outcome of the shard's next slice.
-    staged: Option<Bytes>,
+    pub staged: Option<Bytes>,
     pub archive: Archive,
     /// What it has released before the next slice. No checkpoint needs them.
     pub(super) shipments: BTreeMap<HashRange, Bytes>,

@@ -189,9 +189,14 @@ pub struct TripsOutcome {
 }
 
 impl TripsOutcome {
+    /// The declarations and withdrawals in their order, and the encoded places of the firm ones.
+    pub fn declared(&self) -> (Vec<(Vehicle, Option<Point>)>, Bytes) {
+        split_entry(&self.destinations)
+    }
+
     pub fn apply(&self, trips: &mut Trips, next: Slice) {
         trips.advance(&self.assessed);
-        let (all, rest) = split_entry::<Vec<(Vehicle, Option<Point>)>>(&self.destinations);
+        let (all, rest) = self.declared();
         let firm: Vec<usize> = if rest.is_empty() { Vec::new() } else { decode(&rest) };
         for (index, (vehicle, to)) in all.into_iter().enumerate() {
             trips.declare(vehicle.as_bytes(), to, firm.binary_search(&index).is_ok(), next);

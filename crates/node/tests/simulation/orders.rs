@@ -9,7 +9,7 @@ use bytes::Bytes;
 use convoy_core::{Point, RouteInput};
 use convoy_net::Handler;
 use convoy_node::Node;
-use convoy_service::{Order, Service, ServiceError};
+use convoy_service::{Append, Ledger, LedgerEntry, LedgerQuery, Order, Service, ServiceError};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -281,6 +281,68 @@ fn a_tenant_that_floods_the_destinations_leaves_the_queue_to_others() {
         while declare("hog::", 32_768, false).await.is_ok() {}
         for (prefix, is_firm) in [("bee::", false), ("hog::", true), ("", false)] {
             declare(prefix, 100, is_firm).await.unwrap();
+        }
+    });
+}
+
+/// An entry for the log of changes, which its author dates at the start of time.
+fn entry(words: &str) -> Append {
+    let entries = vec![LedgerEntry::dated(String::new(), 0, words.as_bytes())];
+    Append { ledger: Ledger::Actions, if_last: None, entries }
+}
+
+#[test]
+fn the_log_has_each_change_that_was_made_once_and_dated_in_order_and_no_other() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        sleep(seconds(30.0)).await;
+        let coordinator = cluster.coordinator().unwrap();
+        let tardy = Tardy { node: cluster.node(coordinator).unwrap(), has_held: false.into() };
+        cluster.net.serve(&cluster.servers[coordinator].address, Arc::new(tardy));
+        let node = |offset| cluster.node((coordinator + offset) % 3).unwrap();
+        let declare = async |offset, words| {
+            let to = Some(Point { lat_e7: offset as i32, lon_e7: 1 });
+            let input = RouteInput::Destination { vehicle: "truck".into(), to };
+            node(offset).add_logged_route_inputs(vec![input], entry(words)).await
+        };
+        let began_ms = node(0).stamp_ms().await.unwrap();
+        declare(1, "overtaken").await.unwrap_err();
+        declare(2, "declared").await.unwrap();
+        // Each of two racing orders tells of what the other has left, and a repeat of nothing.
+        let retain = async |offset, seconds, key: &[u8]| {
+            let was = |it: &convoy_service::ClusterStatus| entry(&format!("{}", it.retention_s));
+            node(offset).order_logged(Order::Retain { seconds }, key, &was).await.unwrap()
+        };
+        let before_s = node(0).status().await.unwrap().retention_s;
+        tokio::join!(retain(1, 7_000, b"first"), retain(2, 7_000, b"second"));
+        retain(2, 7_000, b"first").await;
+        let refused = Order::Set { values: [("slice_ms".into(), 1.0)].into(), from_slice: None };
+        node(1).order_logged(refused, &[], &|_| entry("refused")).await.unwrap_err();
+        node(1).append(Vec::new(), entry("slow")).await.unwrap();
+        sleep(seconds(30.0)).await;
+
+        let page = node(0).ledger(LedgerQuery::after(Ledger::Actions, 0)).await.unwrap();
+        let (times_ms, words): (Vec<_>, Vec<_>) =
+            page.entries.iter().filter_map(|it| it.1.date_and_body()).unzip();
+        assert_eq!(words, ["declared", &before_s.to_string(), "7000", "slow"].map(str::as_bytes));
+        assert!(times_ms.is_sorted() && times_ms[0] >= began_ms, "{times_ms:?}");
+    });
+}
+
+#[test]
+fn a_destination_is_known_at_every_moment_from_its_declaration_to_its_withdrawal() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        sleep(seconds(30.0)).await;
+        let node = cluster.node(1).unwrap();
+        for to in [Some(Point { lat_e7: 1, lon_e7: 1 }), Some(Point::default()), None] {
+            let input = RouteInput::Destination { vehicle: "truck".into(), to };
+            node.add_route_inputs(vec![input]).await.unwrap();
+            for _ in 0..120 {
+                let found = node.destinations(vec!["other".into(), "truck".into()]).await.unwrap();
+                assert_eq!(found, Vec::from_iter(to.map(|to| ("truck".into(), to))));
+                sleep(seconds(0.25)).await;
+            }
         }
     });
 }

@@ -25,6 +25,12 @@ impl Trips {
             None => declared.remove(&key),
         };
     }
+
+    /// The destination in force.
+    pub fn destination(&self, vehicle: &[u8]) -> Option<Point> {
+        let (hash, batch) = deal(vehicle, self.batches.len());
+        self.batches[batch].destination(hash).map(|it| it.to)
+    }
 }
 
 impl Batch {
