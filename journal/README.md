@@ -13,6 +13,7 @@ found it, its cause, the fix and what that cost.
 | [group-definition](group-definition.md) | How "five vehicles within 60 m for 3 minutes" became an exact rule. Extended by judging-again. |
 | [slow-trackers](slow-trackers.md) | Mean positions, which find convoys whatever their trackers' rates; suspect groups. |
 | [judging-again](judging-again.md) | Judging a slice a second time, lingering groups and early warnings. |
+| [unheard-is-not-gone](unheard-is-not-gone.md) | Holding back the pieces into which silence cuts a crowd. |
 | [changing-settings](changing-settings.md) | Changing the detection settings of a running cluster. |
 | [vehicle-state](vehicle-state.md) | How a shard holds each vehicle's recent fixes. Extended by packed-entries. |
 | [storing-in-bulk](storing-in-bulk.md) | Judging a fix from a short summary, storing in bulk, and checkpoints of trips as outcomes. |

@@ -36,10 +36,12 @@ impl Trace {
         group: &Group,
         place: impl Fn(&str) -> Option<Point>,
         is_together: bool,
+        has_held_set: bool,
     ) -> Self {
         let present = group.vehicles.iter().filter_map(|vehicle| place(vehicle)).count();
-        let is_silent =
-            self.is_silent && !is_together || settings.is_silent(group.vehicles.len(), present);
+        let is_silent = self.is_silent && !is_together
+            || settings.is_silent(group.vehicles.len(), present)
+            || has_held_set;
         let apart = if is_together { 0 } else { self.apart + 1 };
         Self { missed: self.missed + 1, apart, is_silent, ..self }
     }
@@ -48,29 +50,51 @@ impl Trace {
 /// Each group's trace, by its smallest member.
 pub type Traces = HashMap<Vehicle, Trace>;
 
+/// Whether a group was not found in the latest slice.
+pub fn lingers(group: &Group, traces: &Traces) -> bool {
+    traces.get(&group.vehicles[0]).is_some_and(|it| it.missed > 0)
+}
+
 /// Those of the groups that linger.
 pub fn lingering(roster: &Roster, traces: &Traces) -> Roster {
-    let lingers = |group: &Group| traces.get(&group.vehicles[0]).is_some_and(|it| it.missed > 0);
-    let groups = roster.groups.iter().filter(|(_, group)| lingers(group));
+    let groups = roster.groups.iter().filter(|(_, group)| lingers(group, traces));
     Roster { groups: groups.map(|(id, group)| (id.clone(), group.clone())).collect() }
 }
 
+/// The index of each vehicle's group.
+fn homes(found: &[Found]) -> HashMap<&Vehicle, usize> {
+    (found.iter().enumerate())
+        .flat_map(|(index, group)| group.vehicles.iter().map(move |vehicle| (vehicle, index)))
+        .collect()
+}
+
+/// The indexes of those `found` that some groups name as their heirs.
+pub fn heirs<'a>(groups: impl Iterator<Item = &'a Group>, found: &[Found]) -> BTreeSet<usize> {
+    let homes = homes(found);
+    groups.filter_map(|group| Some(*heir(&gifts(group, &homes))?.0)).collect()
+}
+
+fn heir<'a, 'b>(
+    gifts: &'a BTreeMap<usize, Vec<&'b Vehicle>>,
+) -> Option<(&'a usize, &'a Vec<&'b Vehicle>)> {
+    gifts.iter().min_by_key(|(_, gift)| (Reverse(gift.len()), gift[0]))
+}
+
 /// Replaces the groups of the slice before with those `found` and those that linger, and gives the
-/// events in ID order. `place` says where a vehicle is, if it has a segment, and `are_together` whether
+/// events in ID order. `held` are the sets that cuts hold back. `place` says where a vehicle is, if it has a segment, and `are_together` whether
 /// enough of some for a group share a cluster.
 pub fn advance(
     settings: &Settings,
     (roster, traces): (&mut Roster, &mut Traces),
     slice: Slice,
-    found: Vec<Found>,
+    (found, held): (Vec<Found>, Vec<Found>),
     place: impl Fn(&str) -> Option<Point>,
     are_together: impl Fn(&[Vehicle]) -> bool,
 ) -> Vec<Event> {
     let old_traces = std::mem::take(traces);
     let old: Vec<(GroupId, Group)> = std::mem::take(&mut roster.groups).into_iter().collect();
-    let homes: HashMap<&Vehicle, usize> = (found.iter().enumerate())
-        .flat_map(|(index, group)| group.vehicles.iter().map(move |vehicle| (vehicle, index)))
-        .collect();
+    let held = homes(&held);
+    let homes = homes(&found);
     let gifts: Vec<_> = old.par_iter().map(|(_, group)| gifts(group, &homes)).collect();
 
     // For each new group, the old groups that gave it members, and those that name it as heir.
@@ -81,7 +105,7 @@ pub fn advance(
         for &index in gifts.keys() {
             givers[index].insert(id.clone());
         }
-        let heir = gifts.iter().min_by_key(|(_, gift)| (Reverse(gift.len()), gift[0]));
+        let heir = heir(gifts);
         if let Some((&index, gift)) = heir {
             claims[index].push((Reverse(gift.len()), id, group));
         }
@@ -89,7 +113,7 @@ pub fn advance(
     }
 
     let (mut events, mut ids) = (Vec::new(), Vec::new());
-    for ((Found { vehicles, kind, is_suspect }, claims), givers) in
+    for ((Found { vehicles, kind, is_suspect, .. }, claims), givers) in
         found.iter().zip(claims).zip(givers)
     {
         let (vehicles, kind) = (vehicles.clone(), *kind);
@@ -140,8 +164,9 @@ pub fn advance(
         }
         // Only a starting roster that the fixes do not bear out has a group with no trace.
         let trace = old_traces.get(&was.vehicles[0]).copied().unwrap_or(Trace::found_at(was.place));
-        let trace =
-            trace.miss(settings, was, &place, trace.missed > 0 && are_together(&was.vehicles));
+        let is_together = trace.missed > 0 && are_together(&was.vehicles);
+        let has_held_set = was.vehicles.iter().any(|it| held.contains_key(it));
+        let trace = trace.miss(settings, was, &place, is_together, has_held_set);
         let ending = match heir {
             Some(index) => Ending::Merged(ids[index].clone()),
             None if trace.apart <= settings.linger_slices

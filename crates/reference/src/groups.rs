@@ -25,6 +25,8 @@ pub struct Snapshot {
 pub struct Found {
     /// Sorted.
     pub vehicles: Vec<Vehicle>,
+    /// The same by number, sorted.
+    pub numbers: Vec<usize>,
     pub kind: Kind,
     pub is_suspect: bool,
 }
@@ -64,6 +66,11 @@ impl Snapshot {
         self.moving.get(number) == Some(&true)
     }
 
+    pub fn are_together(&self, a: usize, b: usize) -> bool {
+        let cluster = |number: usize| *self.clusters.get(number)?;
+        cluster(a).is_some() && cluster(a) == cluster(b)
+    }
+
     /// The intersections of a set of vehicles with each cluster.
     fn intersect(&self, set: Vec<usize>) -> Vec<Vec<usize>> {
         let with_cluster = |number: usize| Some(((*self.clusters.get(number)?)?, number));
@@ -88,6 +95,15 @@ pub fn refine<'a>(
     sets
 }
 
+/// In how many slices of a history a vehicle was moving.
+pub fn moves(history: &VecDeque<Snapshot>, number: usize) -> usize {
+    history.iter().filter(|it| it.is_moving(number)).count()
+}
+
+pub fn is_under_way(history: &VecDeque<Snapshot>, number: usize) -> bool {
+    moves(history, number) > history.len() / 4 + 2
+}
+
 /// Whether a chain of close traces joins enough of them for a group.
 pub fn is_confirmed(settings: &Settings, mut traces: Vec<Trace>) -> bool {
     while let Some(first) = traces.pop() {
@@ -109,7 +125,7 @@ pub fn find(
     fleet: &Fleet,
     history: &VecDeque<Snapshot>,
     jumps: &Jumps,
-    passes: impl Fn(&[usize]) -> bool + Sync,
+    passes: impl Fn(&Found) -> bool + Sync,
 ) -> Vec<Found> {
     if history.len() < settings.duration_slices() {
         return Vec::new();
@@ -129,14 +145,13 @@ pub fn find(
             set.iter().map(|&number| fleet.vehicle(number).clone()).collect();
         vehicles.sort();
         let jumped = set.iter().filter(|&&number| jumps.has(number)).count();
-        Found { vehicles, kind, is_suspect: Settings::is_suspect(set.len(), jumped) }
+        let is_suspect = Settings::is_suspect(set.len(), jumped);
+        Found { vehicles, numbers: set.clone(), kind, is_suspect }
     };
-    let is_under_way = |&number: &usize| {
-        history.iter().filter(|it| it.is_moving(number)).count() > history.len() / 4 + 2
+    let is_under_way = |&number: &usize| is_under_way(history, number);
+    let counts = |set: &Found| {
+        let is_small = settings.warning_sizes().contains(&set.numbers.len());
+        !(is_small && set.numbers.iter().all(is_under_way)) || passes(set)
     };
-    let counts = |set: &&Vec<usize>| {
-        !(settings.warning_sizes().contains(&set.len()) && set.iter().all(is_under_way))
-            || passes(set)
-    };
-    sets.par_iter().filter(counts).map(found).collect()
+    sets.par_iter().map(found).filter(counts).collect()
 }

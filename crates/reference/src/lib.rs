@@ -9,6 +9,7 @@
 //! | `dbscan` | clusters |
 //! | `bands` | the same clusters, from pieces of a large fleet |
 //! | `groups` | groups and kinds, by set intersection |
+//! | `cuts` | the sets that are held back, since silence has cut their group |
 //! | `events` | heirs, IDs and events |
 //! | `warnings` | early warnings |
 //! | `trips` | route and pace events, by the production rules |
@@ -17,6 +18,7 @@
 //! A small fleet is one band, so several of its slices are clustered at once.
 
 mod bands;
+mod cuts;
 mod dbscan;
 mod events;
 mod fleet;
@@ -25,21 +27,22 @@ mod starting_point;
 mod trips;
 mod warnings;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use convoy_core::{
-    Event, Fix, Millis, Roster, RouteInput, Settings, SettingsChange, Slice, SliceEvents,
+    Event, Fix, Kind, Millis, Roster, RouteInput, Settings, SettingsChange, Slice, SliceEvents,
     TripEvent, Vehicle, Verdict,
 };
-use convoy_detect::track::{Trace, clean};
+use convoy_detect::track::{Trace, clean, place_at_start};
 use convoy_routes::local::Scorer;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 
 pub use bands::dbscan_in_bands;
+use cuts::{Cut, Member, Present};
 pub use dbscan::dbscan;
 use fleet::Fleet;
-use groups::Snapshot;
+use groups::{Found, Snapshot};
 
 /// The most slices that are clustered at once.
 const SLICES_AT_ONCE_MAX: usize = 16;
@@ -55,9 +58,17 @@ type Segments = Vec<Option<convoy_core::Segment>>;
 type Waiting = (Slice, Segments, Option<Segments>);
 type Snapshots = (Snapshot, Option<Snapshot>);
 
-/// The first slice to cluster. It gives whole histories to all the slices in which a group that
-/// lingers into `first` may last have been found, or a set may have been forming.
+/// The first slice to cluster. It shows all the cuts that count from [`shortest_warm_up_from`] on.
 fn warm_up_from(settings: &Settings, first: Slice) -> Slice {
+    // Whether a cut is made depends on the earlier ones of its period.
+    shortest_warm_up_from(settings, first)
+        - settings.cut_slices()
+        - settings.duration_slices() as Slice
+}
+
+/// The first slice to cluster if no earlier cut still counts. It gives whole histories to all the slices in
+/// which a group that lingers into `first` may last have been found, or a set may have been forming.
+fn shortest_warm_up_from(settings: &Settings, first: Slice) -> Slice {
     first
         - settings.warning_pause().max(settings.linger_slices_max().into())
         - settings.duration_slices() as Slice
@@ -85,6 +96,9 @@ pub struct Reference {
     /// The latest slices, oldest first: one duration's worth.
     history: VecDeque<Snapshot>,
     jumps: groups::Jumps,
+    /// Those that still count, and the first slice in which any is made.
+    cuts: Vec<Cut>,
+    cuts_from: Slice,
     roster: Roster,
     traces: events::Traces,
     warner: warnings::Warner,
@@ -101,7 +115,7 @@ pub struct Report<'a> {
 
 impl Reference {
     /// Reports from slice `first`, with `roster` the groups of the slice before. It needs every fix
-    /// received from [`Self::warm_up_from_ms`].
+    /// received from [`Self::warm_up_from_ms`], and from [`Self::cuts_from_ms`] to know of every cut.
     pub fn new(settings: Settings, first: Slice, roster: Roster) -> Self {
         Self {
             settings,
@@ -115,6 +129,8 @@ impl Reference {
             waiting: Vec::new(),
             history: VecDeque::new(),
             jumps: groups::Jumps::default(),
+            cuts: Vec::new(),
+            cuts_from: Slice::MIN,
             roster: Roster::default(),
             traces: events::Traces::default(),
             warner: warnings::Warner::default(),
@@ -135,6 +151,11 @@ impl Reference {
         Self { restarts, ..self }
     }
 
+    /// Cuts no group before a slice, as a cluster that reached version 5 then.
+    pub fn with_cuts_from(self, cuts_from: Slice) -> Self {
+        Self { cuts_from, ..self }
+    }
+
     /// Follows trips from another slice than the first to report, so that the model has learned what a
     /// cluster founded then has. It then needs the fixes for that slice's warm-up too.
     pub fn with_trips_from(self, slice: Slice) -> Self {
@@ -153,14 +174,20 @@ impl Reference {
 
     /// The first slice that depends on no cluster from before a slice.
     pub fn first_after(settings: &Settings, slice: Slice) -> Slice {
-        slice - warm_up_from(settings, 0)
+        slice - shortest_warm_up_from(settings, 0)
     }
 
-    /// The earliest `received` time of a fix that can affect slice `first`.
+    /// The earliest `received` time of a fix that can affect slice `first`, other than through a cut.
     pub fn warm_up_from_ms(settings: &Settings, first: Slice) -> Millis {
-        settings.start_of(warm_up_from(settings, first))
+        settings.start_of(shortest_warm_up_from(settings, first))
             - settings.look_back_ms
             - settings.ahead_ms_max
+    }
+
+    /// The earliest `received` time of a fix that can affect slice `first` at all.
+    pub fn cuts_from_ms(settings: &Settings, first: Slice) -> Millis {
+        let more = shortest_warm_up_from(settings, first) - warm_up_from(settings, first);
+        Self::warm_up_from_ms(settings, first - more)
     }
 
     /// Judges fixes, each with its vehicle and `received` time, and saves those that should be.
@@ -240,8 +267,15 @@ impl Reference {
         (slice - rule.settings.rejudge_lag() as Slice).max(rule.from_slice)
     }
 
-    /// A warm-up cannot tell which sets were confirmed before it, so it follows them all.
-    fn find_groups(&self, settings: &Settings, slice: Slice) -> Vec<groups::Found> {
+    /// The sets that are groups in a slice without being asked. A warm-up cannot tell what was confirmed
+    /// before it, so it trusts the groups that it must end with, in the slices that they may last be found in.
+    fn trusted(&self, settings: &Settings, slice: Slice) -> HashSet<&[Vehicle]> {
+        let is_due = self.first - slice <= Slice::from(settings.linger_slices_max()) + 1;
+        let known = self.known.iter().filter(|_| is_due).flat_map(|it| it.groups.values());
+        known.map(|group| &group.vehicles[..]).collect()
+    }
+
+    fn find_groups(&self, settings: &Settings, slice: Slice) -> Vec<Found> {
         let (fleet, from) = (&self.fleet, self.earliest_seen_at(slice));
         let members: HashSet<_> = self.roster.groups.values().flat_map(|it| &it.vehicles).collect();
         let trace = |&number: &usize| {
@@ -251,12 +285,86 @@ impl Reference {
                 &clean(settings, &fleet.view(settings, from, slice, number)),
             )
         };
-        let is_warm_up = slice < self.first;
+        let trusted = self.trusted(settings, slice);
         groups::find(settings, fleet, &self.history, &self.jumps, |set| {
-            is_warm_up
-                || set.iter().any(|&number| members.contains(fleet.vehicle(number)))
-                || groups::is_confirmed(settings, set.iter().filter_map(trace).collect())
+            trusted.contains(&set.vehicles[..])
+                || set.vehicles.iter().any(|vehicle| members.contains(vehicle))
+                || groups::is_confirmed(settings, set.numbers.iter().filter_map(trace).collect())
         })
+    }
+
+    /// The cut of a group's members in a slice.
+    fn cut(&self, present: &Present, slice: Slice, numbers: &[usize]) -> Cut {
+        let settings = present.settings;
+        let from = self.earliest_seen_at(slice);
+        let member = |&number: &usize| {
+            let view = clean(settings, &self.fleet.view(settings, from, slice, number));
+            let stood = groups::moves(&self.history, number) <= self.history.len() / 4;
+            let unheard_in = present.place(number).is_none().then_some(slice);
+            Some(Member {
+                number,
+                place: place_at_start(settings, slice, &view)?,
+                stood,
+                unheard_in,
+            })
+        };
+        let members = numbers.iter().filter_map(member).collect();
+        Cut { slice, last: slice + settings.cut_slices() - 1, members }
+    }
+
+    /// Divides a slice's sets into its groups and those that cuts hold back. It also gives the slice's cuts.
+    fn hold_back(
+        &self,
+        settings: &Settings,
+        slice: Slice,
+        segments: &Segments,
+        sets: Vec<Found>,
+    ) -> ((Vec<Found>, Vec<Found>), Vec<Cut>) {
+        let present = Present { settings, segments, history: &self.history };
+        let small_groups = self.roster.groups.values().filter(|it| it.kind != Kind::Crowd);
+        let heirs = events::heirs(small_groups, &sets);
+        let mut homes = HashMap::default();
+        for (index, set) in sets.iter().enumerate() {
+            if settings.warning_sizes().contains(&set.numbers.len()) && !heirs.contains(&index) {
+                homes.extend(set.numbers.iter().map(|&number| (number, index)));
+            }
+        }
+        let held_by = |cut: &Cut| {
+            let indexes = cut.members.iter().filter_map(|it| homes.get(&it.number).copied());
+            let mut indexes = BTreeSet::from_iter(indexes);
+            indexes.retain(|&index| present.holds(cut, &sets[index].numbers));
+            indexes
+        };
+        let mut held: BTreeSet<usize> = self.cuts.par_iter().flat_map_iter(held_by).collect();
+        let period = settings.cut_period(slice);
+        let late_cuts = self.cuts.iter().filter(|cut| settings.cut_period(cut.slice) == period);
+        let cut_lately = late_cuts.flat_map(|cut| &cut.members).map(|it| it.number).collect();
+        let mut cuts = Vec::new();
+        for group in self.roster.groups.values().filter(|it| !events::lingers(it, &self.traces)) {
+            let numbers =
+                Vec::from_iter(group.vehicles.iter().flat_map(|it| self.fleet.number(it)));
+            let mut unheard = numbers.clone();
+            unheard.retain(|&it| present.place(it).is_none());
+            if unheard.is_empty() || slice < self.cuts_from {
+                continue;
+            }
+            let cut = self.cut(&present, slice, &numbers);
+            let held_before = held.len();
+            held.extend(held_by(&cut));
+            if held.len() > held_before || present.is_thinned(group, &unheard, &cut_lately) {
+                cuts.push(cut);
+            }
+        }
+        let trusted = self.trusted(settings, slice);
+        let (mut groups, mut held_sets) = (Vec::new(), Vec::new());
+        for (index, set) in sets.into_iter().enumerate() {
+            if held.contains(&index) && !trusted.contains(&set.vehicles[..]) {
+                held_sets.push(set);
+            } else {
+                groups.push(set);
+            }
+        }
+        ((groups, held_sets), cuts)
     }
 
     /// Reports every closed slice that is still waiting.
@@ -286,7 +394,9 @@ impl Reference {
             }
             let is_void = self.restarts.contains(&(slice + 1));
             let ends = is_void.then(|| std::mem::take(&mut self.roster).into_ends());
-            let found = self.find_groups(settings, slice);
+            cuts::update(&mut self.cuts, slice, &segments);
+            let sets = self.find_groups(settings, slice);
+            let (found, cuts) = self.hold_back(settings, slice, &segments, sets);
             let place =
                 |vehicle: &str| Some((*segments.get(self.fleet.number(vehicle)?)?)?.ends[1]);
             let lingering = events::lingering(&self.roster, &self.traces);
@@ -295,7 +405,9 @@ impl Reference {
                 (slice, &self.fleet, &segments),
                 (&self.history, &self.jumps),
                 &lingering,
+                &self.cuts,
             );
+            self.cuts.extend(cuts);
             let groups = (&mut self.roster, &mut self.traces);
             let are_together = |vehicles: &[Vehicle]| {
                 let set = vehicles.iter().filter_map(|it| self.fleet.number(it)).collect();
@@ -305,6 +417,7 @@ impl Reference {
             if let Some(ends) = ends {
                 (events, self.roster, self.traces) = (ends, Roster::default(), Default::default());
                 warnings.clear();
+                self.cuts.clear();
             }
             if slice >= self.first {
                 events.extend(trip_events.into_iter().map(Event::Trip));

@@ -168,7 +168,7 @@ impl Case {
             slices.extend(Some(report.events).filter(|slice| !slice.events.is_empty()));
             Ok::<_, Infallible>(())
         };
-        let from_ms = Reference::warm_up_from_ms(&self.settings.longest(&self.changes), first);
+        let from_ms = Reference::cuts_from_ms(&self.settings.longest(&self.changes), first);
         let rows = self.rows.iter().filter(|row| row.0 >= from_ms);
         let rows: Vec<_> = rows.map(|(ms, vehicle, fix)| (vehicle.as_bytes(), *fix, *ms)).collect();
         let epoch = |row: &(_, _, Millis)| self.settings.closed_at(row.2);

@@ -11,13 +11,13 @@ use std::collections::VecDeque;
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use convoy_client::{AlertQuery, Client, ConnectArgs};
 use convoy_core::time::rfc3339;
 use convoy_core::{Millis, ReceivedBatch, Roster, Settings, Slice, SliceEvents, Verdict};
 use convoy_formats::Epochs;
 use convoy_reference::{Reference, Report};
-use convoy_service::{CLUSTER_VERSIONS, ClusterStatus, FOURTH_VERSION};
+use convoy_service::{CLUSTER_VERSIONS, ClusterStatus, FIFTH_VERSION};
 use rayon::prelude::*;
 use tokio::runtime::Runtime;
 
@@ -64,7 +64,7 @@ pub struct Args {
 #[error("{0}")]
 struct Difference(String);
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(mut args: Args) -> Result<()> {
     let cluster = Cluster { client: args.connect.connect()?, runtime: Runtime::new()? };
     let (mut attempts, mut ignores_points) = (1, false);
     loop {
@@ -78,7 +78,11 @@ pub fn run(args: Args) -> Result<()> {
         };
         let points = args.starting_points.as_deref().map(open).transpose()?;
         let is_in_doubt = points.as_ref().is_some_and(StartingPoints::may_predate_a_restore);
-        let Err(error) = verify(&cluster, &args, status.clone(), points) else { return Ok(()) };
+        let resume = points.as_ref().and_then(|points| points.latest(Slice::MAX));
+        let (first, last) = window(&args, &status, resume)?;
+        let outcome = verify(&cluster, &args, status.clone(), (first, last), points);
+        let Err(error) = outcome else { return Ok(()) };
+        let knows_cuts_from = earliest_by(&status, Reference::cuts_from_ms);
         if error.is::<Difference>() && cluster.has_erased_since(&status)? {
             let cause = "a vehicle's fixes were erased during the check";
             ensure!(attempts < ATTEMPTS_MAX, cause);
@@ -90,6 +94,17 @@ pub fn run(args: Args) -> Result<()> {
             }
             eprintln!("convoy: {doubt}; starting again without it");
             ignores_points = true;
+        } else if error.is::<Difference>() && first < knows_cuts_from {
+            let from_ms = status.charter.settings.end_of(knows_cuts_from);
+            let doubt = format!(
+                "slices before {} may depend on a silence whose fixes the cluster no longer has",
+                rfc3339(from_ms)
+            );
+            if args.from.is_some() || knows_cuts_from > last {
+                return Err(anyhow!("{error:#}\n{doubt}"));
+            }
+            eprintln!("convoy: {error:#}\n{doubt}; starting again from there");
+            args.from = Some(from_ms);
         } else if !error.is::<Overtaken>() || attempts >= ATTEMPTS_MAX {
             return Err(error);
         }
@@ -103,7 +118,6 @@ fn window(args: &Args, status: &ClusterStatus, resume: Option<Slice>) -> Result<
     let end = |slice| rfc3339(settings.end_of(slice));
     let longest = settings.longest(&status.charter.changes);
     let erased_ms = status.erased_before_ms();
-    let is_whole = |from_ms| status.retains(from_ms) && erased_ms <= Some(from_ms);
     let cause = match erased_ms.filter(|&erased_ms| status.retains(erased_ms)) {
         Some(ms) => format!("a vehicle's fixes from before {} have been erased", rfc3339(ms)),
         None => "those fixes are no longer retained".into(),
@@ -111,11 +125,8 @@ fn window(args: &Args, status: &ClusterStatus, resume: Option<Slice>) -> Result<
     if erased_ms.is_some() && args.from.is_none() && resume.is_none() {
         eprintln!("earlier slices cannot be checked: {cause}");
     }
-    let earliest = (status.retained_from..)
-        .find(|&slice| is_whole(Reference::warm_up_from_ms(&longest, slice)))
-        .map_or(oldest, |slice| slice.max(oldest));
-    let upgrade = status.charter.versions.iter().find(|it| it.version >= FOURTH_VERSION);
-    let (earliest, cause) = match upgrade.map(|it| it.from_slice).filter(|&from| from > oldest) {
+    let earliest = earliest_by(status, Reference::warm_up_from_ms);
+    let (earliest, cause) = match rule_began(status).filter(|&from| from > oldest) {
         Some(from) if Reference::first_after(&longest, from) > earliest => {
             let earliest = Reference::first_after(&longest, from);
             let cause =
@@ -136,6 +147,24 @@ fn window(args: &Args, status: &ClusterStatus, resume: Option<Slice>) -> Result<
         end(last)
     );
     Ok((first, last))
+}
+
+/// The first slice for which the cluster has all the fixes that a warm-up needs.
+fn earliest_by(status: &ClusterStatus, needs_from_ms: fn(&Settings, Slice) -> Millis) -> Slice {
+    let charter = &status.charter;
+    let longest = charter.settings.longest(&charter.changes);
+    let slice = (status.retained_from..).find(|&it| has_fixes(status, needs_from_ms(&longest, it)));
+    slice.map_or(charter.first_slice, |slice| slice.max(charter.first_slice))
+}
+
+/// Whether the cluster has every fix that it received from a time on.
+fn has_fixes(status: &ClusterStatus, from_ms: Millis) -> bool {
+    status.retains(from_ms) && status.erased_before_ms() <= Some(from_ms)
+}
+
+/// The first slice whose groups were found by this release's rule.
+fn rule_began(status: &ClusterStatus) -> Option<Slice> {
+    status.charter.versions.iter().find(|it| it.version >= FIFTH_VERSION).map(|it| it.from_slice)
 }
 
 /// Why route and pace events are not compared, if the cluster has them and they are not.
@@ -178,6 +207,7 @@ fn reference(
     }
     let reference =
         Reference::new(settings, first, roster).with_changes(status.charter.changes.clone());
+    let reference = reference.with_cuts_from(rule_began(status).unwrap_or(Slice::MAX));
     Ok(reference.with_trips_from(start.unwrap_or(first)))
 }
 
@@ -185,11 +215,11 @@ fn verify(
     cluster: &Cluster,
     args: &Args,
     status: ClusterStatus,
+    (first, last): (Slice, Slice),
     points: Option<StartingPoints>,
 ) -> Result<()> {
     let latest_point = |slice| points.as_ref().and_then(|points| points.latest(slice));
-    let (settings, (first, last)) =
-        (status.charter.settings, window(args, &status, latest_point(Slice::MAX))?);
+    let settings = status.charter.settings;
     let version = status.charter.version_at(last);
     ensure!(
         version <= *CLUSTER_VERSIONS.end(),
@@ -208,8 +238,17 @@ fn verify(
     let start =
         if routes { point.or(trusted).unwrap_or(status.charter.first_slice) } else { first };
     let mut reference = reference(cluster, &status, first, routes.then_some(start))?;
-    let restarts = cluster.restarts(first, last)?;
+    let longest = settings.longest(&status.charter.changes);
+    let needed_ms = Reference::warm_up_from_ms(&longest, start.min(first));
+    // As far back as cuts can reach, and the cluster has the fixes.
+    let mut from_ms = (Reference::cuts_from_ms(&longest, first)..needed_ms)
+        .step_by(settings.slice_ms as usize)
+        .find(|&from_ms| has_fixes(&status, from_ms))
+        .unwrap_or(needed_ms);
+    // A restart within the warm-up has ended the cuts before it.
+    let mut restarts = cluster.restarts(settings.slice_of(from_ms), last)?;
     reference = reference.with_restarts(restarts.clone());
+    restarts.retain(|&slice| slice >= first);
     if let Some((points, point)) = points.as_ref().zip(point) {
         reference = points.load(point, reference)?;
     } else if let Some((_, scorer)) = checkpoint {
@@ -223,8 +262,6 @@ fn verify(
         feed.triage =
             Some(TriageCheck::new(&cluster.client, &cluster.runtime, &status.charter, first)?);
     }
-    let longest = settings.longest(&status.charter.changes);
-    let mut from_ms = Reference::warm_up_from_ms(&longest, start.min(first));
     let mut fixes = 0;
     for stretch in
         Stretches::new(args.connect.connect()?, &cluster.runtime, settings, from_ms, last)

@@ -191,6 +191,23 @@ impl Settings {
         }
     }
 
+    /// For how many slices a cut can hold a set back: through an outage of five durations, and one more
+    /// in which the vehicles that are heard again form a group.
+    pub fn cut_slices(&self) -> Slice {
+        6 * self.duration_slices() as Slice
+    }
+
+    /// Within how many slices of each other trackers lose their segments, if they stop at once.
+    pub fn onset_slices(&self) -> Slice {
+        self.gap_ms_max / self.slice_ms
+    }
+
+    /// The number of the period, one duration long, in which a slice lies. Periods are fixed so that no
+    /// cut depends on a chain of earlier ones, which a warm-up could not follow.
+    pub fn cut_period(&self, slice: Slice) -> i64 {
+        slice.div_euclid(self.duration_slices() as Slice)
+    }
+
     /// Whether a group that has lost its members did so for want of their positions.
     pub fn is_silent(&self, members: usize, with_segments: usize) -> bool {
         with_segments < self.group_size as usize || 2 * with_segments <= members

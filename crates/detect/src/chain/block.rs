@@ -6,13 +6,14 @@
 
 use std::cmp::Reverse;
 
-use convoy_core::{Ending, GroupChange, GroupEvent, GroupId, Point, Settings, Vehicle};
-
+use convoy_core::{Ending, GroupChange, GroupEvent, GroupId, Kind, Point, Settings, Vehicle};
+use foldhash::HashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::cut::{self, CutId, Cuts, Fellow};
 use super::wire::text;
 use super::{Banner, Candidate, Collision, Course, Linger, Notice, Reducer, confirm, kind, spread};
-use super::{Labels, NO_LABELS};
+use super::{Labels, NO_LABELS, Order};
 use crate::cells::NO_LABEL;
 
 /// The members that have both labels in common.
@@ -33,11 +34,26 @@ struct Old<'a> {
     banner: Banner,
     linger: Option<Linger>,
     overlaps: Vec<Overlap<'a>>,
+    /// Whether some of its members are in a set that a cut holds back.
+    has_held_set: bool,
 }
 
 impl<'a> Old<'a> {
     fn members(&self) -> impl Iterator<Item = &'a Candidate<'a>> {
         self.overlaps.iter().flat_map(|overlap| overlap.members)
+    }
+
+    /// Stands for it, among all groups.
+    fn tag(&self, out: &Reducer) -> u64 {
+        spread(&out.map, self.members().find_map(|member| member.number).expect("it has a bearer"))
+    }
+
+    /// The members that fall silent in this slice: none, unless it was found in the one before.
+    fn newly_unheard(&self, out: &Reducer) -> Vec<&'a Candidate<'a>> {
+        if self.linger.is_some_and(|linger| linger.since < out.slice) {
+            return Vec::new();
+        }
+        self.members().filter(|member| member.place.is_none()).collect()
     }
 
     /// Whether enough of its members for a group share a cluster in this slice, while it lingers.
@@ -50,8 +66,7 @@ impl<'a> Old<'a> {
 
     /// How it ends without an heir, unless it lingers. All its members have been heard.
     fn fade(&self, out: &mut Reducer) -> Option<Ending> {
-        let key = self.members().find_map(|member| member.number).expect("it has a bearer");
-        let tag = spread(&out.map, key);
+        let tag = self.tag(out);
         let mut linger =
             self.linger.unwrap_or(Linger { tag, since: out.slice, course: Course::default() });
         let missed = (out.slice - linger.since + 1) as u32;
@@ -60,7 +75,8 @@ impl<'a> Old<'a> {
             linger.course = Course::together_in(missed);
         }
         let present = self.members().filter(|member| member.place.is_some()).count();
-        linger.course.note_silence(out.settings.is_silent(self.banner.size as usize, present));
+        let is_silent = out.settings.is_silent(self.banner.size as usize, present);
+        linger.course.note_silence(is_silent || self.has_held_set);
         if missed - linger.course.last_together() > out.settings.linger_slices
             || missed > out.settings.linger_slices_max()
         {
@@ -93,7 +109,11 @@ struct New<'a> {
 }
 
 /// Decides several blocks as one table. The members of a group that lingers may lie in any of them.
-pub fn decide_together(members: &mut [Candidate], out: &mut Reducer) -> Result<(), Collision> {
+pub fn decide_together(
+    members: &mut [Candidate],
+    cuts: &Cuts,
+    out: &mut Reducer,
+) -> Result<(), Collision> {
     for member in &mut *members {
         let within_block = |labels: Labels| match labels {
             NO_LABELS => NO_LABELS,
@@ -104,10 +124,10 @@ pub fn decide_together(members: &mut [Candidate], out: &mut Reducer) -> Result<(
             member.old_label = within_block(member.old_label);
         }
     }
-    decide(members, out)
+    decide(members, cuts, out)
 }
 
-pub fn decide(members: &mut [Candidate], out: &mut Reducer) -> Result<(), Collision> {
+pub fn decide(members: &mut [Candidate], cuts: &Cuts, out: &mut Reducer) -> Result<(), Collision> {
     members.sort_unstable_by_key(|member| (member.label, member.old_label));
     let old = |c: &Candidate| {
         Some(Old {
@@ -115,6 +135,7 @@ pub fn decide(members: &mut [Candidate], out: &mut Reducer) -> Result<(), Collis
             linger: c.linger(),
             label: c.old_label,
             overlaps: Vec::new(),
+            has_held_set: false,
         })
     };
     let mut olds: Vec<Old> = members.iter().filter_map(old).collect();
@@ -125,6 +146,10 @@ pub fn decide(members: &mut [Candidate], out: &mut Reducer) -> Result<(), Collis
     };
     if !olds.iter().all(adds_up) {
         return Err(Collision);
+    }
+    let is_held = held_back(&news, &olds, cuts, out);
+    if is_held.contains(&true) {
+        withdraw(&mut news, &mut olds, &is_held);
     }
     for (index, old) in olds.iter().enumerate() {
         let Some(Overlap { size, new: Some(heir), .. }) = old.bequest() else { continue };
@@ -186,6 +211,77 @@ fn tabulate<'a>(
         }
     }
     news
+}
+
+/// Which of the new groups a cut holds back. It also makes this slice's cuts.
+fn held_back(news: &[New], olds: &[Old], cuts: &Cuts, out: &mut Reducer) -> Vec<bool> {
+    let mut is_held = vec![false; news.len()];
+    if cuts.is_empty() || !out.makes_cuts {
+        return is_held;
+    }
+    let settings = &out.settings.clone();
+    let small_olds = olds.iter().filter(|old| old.banner.kind != Kind::Crowd);
+    let heirs = HashSet::from_iter(small_olds.filter_map(|old| old.bequest()?.new));
+    // The members of each set that a cut may hold back.
+    let mut sets = vec![None; news.len()];
+    for (index, new) in news.iter().enumerate() {
+        let size = new.overlaps.iter().map(|overlap| overlap.size).sum();
+        if heirs.contains(&index) || !settings.warning_sizes().contains(&size) {
+            continue;
+        }
+        let members = new.overlaps.iter().flat_map(|overlap| overlap.members);
+        let set = HashSet::from_iter(members.map(|member| member.vehicle));
+        is_held[index] = cuts.hold(settings, &set);
+        sets[index] = Some(set);
+    }
+    for old in olds {
+        let unheard = old.newly_unheard(out);
+        if unheard.is_empty() {
+            continue;
+        }
+        let fellows: Vec<Fellow> = old.members().filter_map(|it| cuts.fresh(it.vehicle)).collect();
+        let mut is_cut = cut::is_thinned(settings, (old.banner.kind, old.banner.size), &unheard);
+        for index in old.overlaps.iter().filter_map(|overlap| overlap.new) {
+            let Some(set) = sets[index].as_ref().filter(|_| !is_held[index]) else { continue };
+            is_held[index] = cut::holds(settings, out.slice, &fellows, set);
+            is_cut |= is_held[index];
+        }
+        if is_cut {
+            let last = out.slice + settings.cut_slices() - 1;
+            let id = CutId { slice: out.slice, last, tag: old.tag(out) };
+            for fellow in fellows {
+                out.order(&Order::Notify(text(fellow.vehicle), Notice::Cut(id, fellow.then)));
+            }
+        }
+    }
+    if let Some(trusts) = &out.trust {
+        for (is_held, new) in is_held.iter_mut().zip(news) {
+            *is_held = *is_held && !trusts(&vehicles(new.overlaps.iter()));
+        }
+    }
+    is_held
+}
+
+/// Takes the sets that are held back out of the table.
+fn withdraw(news: &mut Vec<New>, olds: &mut [Old], is_held: &[bool]) {
+    let mut indexes = Vec::with_capacity(news.len());
+    let mut kept = 0;
+    for &is_held in is_held {
+        indexes.push((!is_held).then_some(kept));
+        kept += usize::from(!is_held);
+    }
+    let mut is_kept = indexes.iter().map(Option::is_some);
+    news.retain(|_| is_kept.next() == Some(true));
+    for overlap in news.iter_mut().flat_map(|new| &mut new.overlaps) {
+        overlap.new = overlap.new.and_then(|index| indexes[index]);
+    }
+    for old in olds {
+        for overlap in &mut old.overlaps {
+            let Some(index) = overlap.new else { continue };
+            old.has_held_set |= is_held[index];
+            overlap.new = indexes[index];
+        }
+    }
 }
 
 /// Whether a set of vehicles that are in no group becomes one.

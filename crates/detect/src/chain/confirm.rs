@@ -22,12 +22,11 @@ pub fn applies_to(settings: &Settings, set: &[Candidate]) -> bool {
         && set.iter().all(|it| it.followers == 0 && is_under_way(settings, it.moving))
 }
 
-/// Whether a block may hold such a set. Its quiet vehicles may be missing.
-pub fn needs_traces(settings: &Settings, members: &mut [Candidate]) -> bool {
+/// Whether a block, which is sorted by label, may hold such a set. Its quiet vehicles may be missing.
+pub fn needs_traces(settings: &Settings, members: &[Candidate]) -> bool {
     let bearers = members.iter().filter(|it| it.old_group().is_some());
     let mut olds = Vec::from_iter(bearers.map(|it| it.old_label));
     olds.sort_unstable();
-    members.sort_unstable_by_key(|member| (member.label, member.old_label));
     members.chunk_by(|a, b| a.label == b.label).any(|set| {
         set[0].label != NO_LABELS
             && applies_to(settings, set)

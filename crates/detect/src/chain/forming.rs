@@ -19,7 +19,7 @@ pub struct Prospect<'a> {
     pub whole_digest: Option<u64>,
     /// In how many of the last `D-W` it moved.
     pub moving: u8,
-    /// Whether its group lingers, it has jumped, or it was lately in a forming set.
+    /// Whether its group lingers, it has jumped, it is in a cut, or it was lately in a forming set.
     pub is_known: bool,
     pub vehicle: &'a [u8],
     pub outlook: Outlook,

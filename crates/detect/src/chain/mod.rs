@@ -17,6 +17,7 @@
 
 mod block;
 mod confirm;
+mod cut;
 mod forming;
 mod quiet;
 mod sieve;
@@ -29,6 +30,8 @@ use bytes::Bytes;
 use convoy_core::{Event, GroupEvent, Kind, Settings, ShardMap, Slice, Vehicle, Warning};
 
 pub(crate) use confirm::is_under_way;
+pub(crate) use cut::{CutId, Fellow, Share};
+use cut::{Cuts, Needs};
 pub(crate) use forming::Prospect;
 pub(crate) use quiet::moving_max as quiet_moving_max;
 use sieve::Sieve;
@@ -83,7 +86,7 @@ fn kind(settings: &Settings, size: usize, moving: usize) -> Kind {
     }
 }
 
-/// Says whether a new set, given in order, starts without being confirmed.
+/// Says whether a new set, given in order, starts without being confirmed or held back.
 pub type Trust = Arc<dyn Fn(&[Vehicle]) -> bool + Send + Sync>;
 
 /// One reducer's work on one slice.
@@ -101,6 +104,8 @@ pub struct Reducer {
     /// As the first round's nominations say.
     has_current_rules: bool,
     trust: Option<Trust>,
+    /// Whether a group that loses members to silence is cut.
+    makes_cuts: bool,
 }
 
 impl Reducer {
@@ -121,11 +126,17 @@ impl Reducer {
             is_waiting: false,
             has_current_rules: false,
             trust: None,
+            makes_cuts: true,
         }
     }
 
     pub(crate) fn trusting(self, trust: Option<Trust>) -> Self {
         Self { trust, ..self }
+    }
+
+    /// For a slice from before cluster version 5, which may have been published already.
+    pub fn without_cuts(self) -> Self {
+        Self { makes_cuts: false, ..self }
     }
 
     /// Release 0.5.0 confirmed nothing.
@@ -142,22 +153,28 @@ impl Reducer {
         let scope = preamble.scope();
         let (mut candidates, blocks) = Sieve::new(&inputs).gather_eventful(&self.settings, scope);
         let (mut entangled, mut request) = (Vec::new(), Vec::new());
+        let cuts = Cuts::new(nominations.iter().flat_map(|it| wire::fellows(it)));
         for block in blocks {
             let members = &mut candidates[block];
             let lingers = members.iter().any(|member| member.lingers);
-            let lacks_traces = !self.is_waiting && confirm::needs_traces(&self.settings, members);
-            if lingers && self.is_waiting {
+            if self.is_waiting && lingers {
                 entangled.extend_from_slice(members);
-            } else if !lingers
-                && !lacks_traces
-                && (scope == Scope::All || quiet::account_for(&self.settings, members))
-            {
-                block::decide(members, self)?;
-            } else {
-                wanted::request(members, lacks_traces, &mut request);
+                continue;
             }
+            if !self.is_waiting {
+                members.sort_unstable_by_key(|member| (member.label, member.old_label));
+                let lacks_traces = confirm::needs_traces(&self.settings, members);
+                let is_whole =
+                    scope == Scope::All || !lingers && quiet::account_for(&self.settings, members);
+                let needs = Needs::of(&self.settings, members, is_whole);
+                if lingers || lacks_traces || !is_whole || !needs.are_none() {
+                    wanted::request(members, lacks_traces, &needs, &mut request);
+                    continue;
+                }
+            }
+            block::decide(members, &cuts, self)?;
         }
-        block::decide_together(&mut entangled, self)?;
+        block::decide_together(&mut entangled, &cuts, self)?;
         if request.is_empty() && preamble.has_more {
             request.extend(wanted::NO_BLOCK);
         }

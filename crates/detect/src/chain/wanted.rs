@@ -1,28 +1,35 @@
 //! Which blocks are decided in the second round, and where.
 //!
 //! The members of a group that lingers may lie in several blocks, and a block may hold members of
-//! several such groups. Whatever is so *tied* must meet on one reducer. Each reducer names the ties
+//! several such groups. So it is with the members of a cut. Whatever is so *tied* must meet on one reducer. Each reducer names the ties
 //! that it has seen, and every shard joins them up in the same way.
 
 use foldhash::{HashMap, HashMapExt};
 
+use super::cut::Needs;
 use super::{Candidate, reducer_of};
 use crate::cells::sets::Sets;
 
-/// The digest of a block, and the tag of a group that it is tied to, or else the digest again. A block
-/// whose traces are wanted is also tied to its digest's complement.
+/// The digest of a block, and the tag of a group or the name of a cut that it is tied to, or else the digest
+/// again. A block of which more is wanted than its candidates is also tied to its digest, with some bits flipped.
 type Tie = [[u8; 8]; 2];
 
 /// A request for no block, from a reducer that may still be sent a group that lingers.
 pub const NO_BLOCK: [u8; size_of::<Tie>()] = [u8::MAX; size_of::<Tie>()];
 
+/// The bits that ask for a block's traces, and for its members as the fellows of a new cut.
+const FOR_TRACES: u64 = u64::MAX;
+const FOR_FELLOWS: u64 = u64::MAX >> 1;
+
 /// Adds a block's ties to a reducer's request.
-pub fn request(members: &[Candidate], with_traces: bool, out: &mut Vec<u8>) {
+pub fn request(members: &[Candidate], with_traces: bool, cuts: &Needs, out: &mut Vec<u8>) {
     let digest = members[0].digest;
     let mut tags = Vec::from_iter(members.iter().filter(|it| it.lingers).map(|it| it.old_label));
     tags.sort_unstable();
     tags.dedup();
-    tags.extend(with_traces.then_some(!digest));
+    tags.extend(&cuts.names);
+    tags.extend(with_traces.then_some(digest ^ FOR_TRACES));
+    tags.extend(cuts.may_be_cut.then_some(digest ^ FOR_FELLOWS));
     tags.extend(tags.is_empty().then_some(digest));
     out.extend(tags.into_iter().flat_map(|tag| [digest, tag]).flat_map(u64::to_le_bytes));
 }
@@ -55,13 +62,23 @@ impl Wanted {
     }
 
     pub(crate) fn has_traces(&self, digest: u64) -> bool {
-        self.has(!digest)
+        self.has(digest ^ FOR_TRACES)
+    }
+
+    pub(crate) fn has_fellows(&self, digest: u64) -> bool {
+        self.has(digest ^ FOR_FELLOWS)
     }
 
     /// Where a candidate goes, with all that it is tied to.
     #[inline]
     pub(crate) fn reducer(&self, candidate: &Candidate, reducers: usize) -> usize {
         let name = if candidate.lingers { candidate.old_label } else { candidate.digest };
+        self.reducer_of(name, reducers)
+    }
+
+    /// Where a digest, a tag or the name of a cut goes.
+    #[inline]
+    pub(crate) fn reducer_of(&self, name: u64, reducers: usize) -> usize {
         reducer_of(self.0.get(&name).copied().unwrap_or(name), reducers)
     }
 }

@@ -1,16 +1,17 @@
 //! The messages between shards and reducers. They last for one slice and are never stored.
 //!
-//! A nomination is its [`Preamble`] (1 byte), its candidates, its prospects in postcard, and the length
-//! of those (4 bytes). A candidate is a [`Head`], its vehicle's ID, its cluster (4 bytes) if it lingers,
+//! A nomination is its [`Preamble`] (1 byte), its candidates, its prospects and its fellows in postcard, and
+//! the lengths of those two (4 bytes each). A candidate is a [`Head`], its vehicle's ID, its cluster (4 bytes) if it lingers,
 //! and its number (4 bytes) if it bears a banner.
 //! A banner follows its bearer, as a [`BannerHead`] and the vehicle in the group's ID, unless that is
-//! the bearer. A [`Trace`] comes last, as its length (1 byte) and postcard. Numbers are little-endian.
+//! the bearer. Then come a [`Trace`], as its length (1 byte) and postcard, and the names of its cuts, as their
+//! count (2 bytes) and 8 bytes each. Numbers are little-endian.
 
 use bytes::{Buf, Bytes};
 use convoy_core::{GroupId, Kind, Point, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
-use super::{Prospect, Scope, reducer_of};
+use super::{CutId, Fellow, Prospect, Scope, Share, reducer_of};
 use crate::cells::{Label, NO_LABEL};
 use crate::track::Trace;
 
@@ -29,6 +30,8 @@ const HAS_PLACE: u8 = 2;
 const LINGERS: u8 = 4;
 const HAS_JUMPED: u8 = 8;
 const HAS_TRACE: u8 = 16;
+const HAS_CUTS: u8 = 32;
+const WAS_CUT_IN_THIS_PERIOD: u8 = 64;
 const KINDS: [Kind; 3] = [Kind::Convoy, Kind::Stationary, Kind::Crowd];
 
 /// What is known of a group besides its members. Only its smallest member carries this.
@@ -91,6 +94,8 @@ pub struct Candidate<'a> {
     pub cluster: Label,
     /// Whether any of its segments in the slices `n-D+1` to `n` had a jump.
     pub has_jumped: bool,
+    /// Whether it is in a cut of this [period](convoy_core::Settings::cut_period). Only the unheard say so.
+    pub was_cut_in_this_period: bool,
     /// In how many of the slices `n-D+1` to `n` it was moving.
     pub moving: u8,
     /// How many quiet vehicles it stands for. Only a reducer sets this.
@@ -104,6 +109,8 @@ pub struct Candidate<'a> {
     pub sent_banner: &'a [u8],
     /// Likewise its trace.
     pub sent_trace: &'a [u8],
+    /// The names of the cuts that it is in. They are sent only in the first round.
+    pub sent_cuts: &'a [[u8; 8]],
 }
 
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
@@ -159,6 +166,10 @@ impl Candidate<'_> {
         read_all(self.sent_trace).next()
     }
 
+    pub fn cut_names(&self) -> impl Iterator<Item = u64> {
+        self.sent_cuts.iter().copied().map(u64::from_le_bytes)
+    }
+
     pub fn banner(&self) -> Option<Banner> {
         let (head, (kind, size)) = self.banner_head().zip(self.old_group())?;
         let founder = &self.sent_banner[size_of::<BannerHead>()..];
@@ -201,6 +212,7 @@ pub struct Nominations {
     /// By reducer.
     candidates: Vec<Vec<u8>>,
     prospects: Vec<Vec<u8>>,
+    fellows: Vec<Vec<u8>>,
 }
 
 impl Nominations {
@@ -213,7 +225,12 @@ impl Nominations {
         Self {
             candidates: (0..reducers).map(start).collect(),
             prospects: vec![Vec::new(); reducers],
+            fellows: vec![Vec::new(); reducers],
         }
+    }
+
+    pub fn reducers(&self) -> usize {
+        self.candidates.len()
     }
 
     #[inline]
@@ -230,7 +247,9 @@ impl Nominations {
                 | (HAS_PLACE * u8::from(candidate.place.is_some()))
                 | (LINGERS * u8::from(candidate.lingers))
                 | (HAS_JUMPED * u8::from(candidate.has_jumped))
-                | (HAS_TRACE * u8::from(!candidate.sent_trace.is_empty())),
+                | (HAS_TRACE * u8::from(!candidate.sent_trace.is_empty()))
+                | (WAS_CUT_IN_THIS_PERIOD * u8::from(candidate.was_cut_in_this_period))
+                | (HAS_CUTS * u8::from(!candidate.sent_cuts.is_empty())),
             vehicle_bytes: candidate.vehicle.len() as u8,
         };
         let out = &mut self.candidates[reducer];
@@ -260,6 +279,11 @@ impl Nominations {
             out.push(candidate.sent_trace.len().try_into().expect("a trace is short"));
             out.extend_from_slice(candidate.sent_trace);
         }
+        if !candidate.sent_cuts.is_empty() {
+            let count = u16::try_from(candidate.sent_cuts.len()).expect("one cut a slice at most");
+            out.extend_from_slice(&count.to_le_bytes());
+            out.extend_from_slice(candidate.sent_cuts.as_flattened());
+        }
     }
 
     #[inline]
@@ -286,20 +310,34 @@ impl Nominations {
         postcard::to_io(prospect, &mut self.prospects[reducer]).expect("a message is plain data");
     }
 
+    pub fn add_fellow(&mut self, reducer: usize, fellow: &Fellow) {
+        postcard::to_io(fellow, &mut self.fellows[reducer]).expect("a message is plain data");
+    }
+
     pub fn finish(self) -> Vec<Bytes> {
-        let join = |(mut bytes, prospects): (Vec<u8>, Vec<u8>)| {
+        let join = |((mut bytes, prospects), fellows): ((Vec<u8>, Vec<u8>), Vec<u8>)| {
             bytes.extend_from_slice(&prospects);
+            bytes.extend_from_slice(&fellows);
             bytes.extend((prospects.len() as u32).to_le_bytes());
+            bytes.extend((fellows.len() as u32).to_le_bytes());
             bytes.into()
         };
-        self.candidates.into_iter().zip(self.prospects).map(join).collect()
+        self.candidates.into_iter().zip(self.prospects).zip(self.fellows).map(join).collect()
     }
 }
 
-/// A nomination up to its prospects, and those.
-fn split(nomination: &[u8]) -> (&[u8], &[u8]) {
-    let (rest, length) = nomination.split_last_chunk().expect("a nomination is whole");
-    rest.split_at(rest.len() - u32::from_le_bytes(*length) as usize)
+/// A nomination up to its prospects, those, and its fellows.
+fn split(nomination: &[u8]) -> (&[u8], &[u8], &[u8]) {
+    let (rest, mut lengths) = nomination.split_at(nomination.len() - 8);
+    let prospects_bytes = lengths.get_u32_le() as usize;
+    let fellows_bytes = lengths.get_u32_le() as usize;
+    let (rest, fellows) = rest.split_at(rest.len() - fellows_bytes);
+    let (rest, prospects) = rest.split_at(rest.len() - prospects_bytes);
+    (rest, prospects, fellows)
+}
+
+pub fn fellows(nomination: &[u8]) -> impl Iterator<Item = Fellow<'_>> {
+    read_all(split(nomination).2)
 }
 
 pub fn prospects(nomination: &[u8]) -> impl Iterator<Item = Prospect<'_>> {
@@ -341,6 +379,9 @@ pub fn take_candidate<'a>(rest: &mut &'a [u8]) -> Option<Candidate<'a>> {
     };
     let sent_banner = rest.split_off(..banner_bytes).expect("a nomination is whole");
     let trace_bytes = if head.flags & HAS_TRACE > 0 { rest.get_u8().into() } else { 0 };
+    let sent_trace = rest.split_off(..trace_bytes).expect("a nomination is whole");
+    let cuts = if head.flags & HAS_CUTS > 0 { usize::from(rest.get_u16_le()) } else { 0 };
+    let sent_cuts = rest.split_off(..8 * cuts).expect("a nomination is whole").as_chunks().0;
     Some(Candidate {
         digest: u64::from_le(head.digest),
         label: u64::from_le(head.label),
@@ -348,6 +389,7 @@ pub fn take_candidate<'a>(rest: &mut &'a [u8]) -> Option<Candidate<'a>> {
         lingers: head.flags & LINGERS > 0,
         cluster,
         has_jumped: head.flags & HAS_JUMPED > 0,
+        was_cut_in_this_period: head.flags & WAS_CUT_IN_THIS_PERIOD > 0,
         moving: head.moving,
         followers: 0,
         place: (head.flags & HAS_PLACE > 0).then_some(Point {
@@ -357,7 +399,8 @@ pub fn take_candidate<'a>(rest: &mut &'a [u8]) -> Option<Candidate<'a>> {
         vehicle,
         number,
         sent_banner,
-        sent_trace: rest.split_off(..trace_bytes).expect("a nomination is whole"),
+        sent_trace,
+        sent_cuts,
     })
 }
 
@@ -385,6 +428,10 @@ pub enum Notice {
     Forming,
     /// Its segment had a jump.
     Jump,
+    /// Its group is cut.
+    Cut(CutId, Share),
+    /// It has no segment, for the first time since one of its cuts.
+    Unheard,
 }
 
 /// One item of a reducer's answer to a shard.

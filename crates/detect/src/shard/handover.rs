@@ -13,11 +13,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use convoy_core::{
-    Fix, HashRange, MapShare, Millis, Point, RangeSet, Settings, Slice, vehicle_hash,
+    Fix, HashRange, MapShare, Millis, Point, RangeSet, Settings, Slice, Vehicle, vehicle_hash,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Shard;
+use super::cuts::Shares;
 use super::fleet::{Fleet, Slot};
 use super::history::{History, Table};
 use crate::Deferred;
@@ -112,12 +113,22 @@ pub struct Parcel {
     arrivals: BTreeMap<Slice, Millis>,
     profiles: Bytes,
     tracks: Tracks,
+    #[serde(deserialize_with = "empty_if_absent")]
+    cuts: Vec<(Vehicle, Shares)>,
+}
+
+/// A parcel is the last thing in its log entry, and those of releases up to 0.6.1 end with their tracks.
+fn empty_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 #[derive(Clone, Default)]
 struct Packer {
     profiles: Vec<u8>,
     tracks: Vec<u8>,
+    cuts: Vec<(Vehicle, Shares)>,
 }
 
 impl Shard {
@@ -184,16 +195,17 @@ impl Shard {
             let to = &mut packers[ranges.iter().take_while(|range| !range.has(hash)).count()];
             track.clear();
             track.extend(steps(self.fleet.fixes(slot, &self.rule).seen_since(self.floor_ms)));
-            let (Packer { profiles, tracks }, profile) =
-                (std::mem::take(to), self.profile(slot, vehicle, &table));
-            to.profiles = postcard::to_extend(&profile, profiles).expect(PLAIN);
-            to.tracks = postcard::to_extend(&(vehicle, &track), tracks).expect(PLAIN);
+            postcard::to_io(&self.profile(slot, vehicle, &table), &mut to.profiles).expect(PLAIN);
+            postcard::to_io(&(vehicle, &track), &mut to.tracks).expect(PLAIN);
+            if let Some(shares) = self.cuts.by_slot().get(&slot) {
+                to.cuts.push((self.fleet.records[slot as usize].vehicle.clone(), shares.clone()));
+            }
         }
         ranges.iter().for_each(|range| self.holding.ranges.remove(*range));
         self.holding.renumbered_at = Some(self.sealed);
         let former = self.clear();
         let kept = packers.pop().expect("the last is for those that stay");
-        self.take_in(&kept.profiles, &kept.tracks);
+        self.take_in(&kept.profiles, &kept.tracks, kept.cuts);
         self.receipts.carry_over(&self.rule, [&former, &self.fleet], self.floor_ms);
 
         let latest_ms = self.arrivals.values().copied().max().unwrap_or(Millis::MIN);
@@ -205,6 +217,7 @@ impl Shard {
             arrivals: self.arrivals.clone(),
             profiles: packed.profiles.into(),
             tracks: Tracks { latest_ms, bytes: packed.tracks.into() },
+            cuts: packed.cuts,
         };
         ranges.iter().zip(packers).map(parcel).collect()
     }
@@ -225,7 +238,7 @@ impl Shard {
             let own_ms = self.arrivals.entry(slice).or_insert(latest_ms);
             *own_ms = latest_ms.max(*own_ms);
         }
-        self.take_in(&parcel.profiles, &parcel.tracks.bytes);
+        self.take_in(&parcel.profiles, &parcel.tracks.bytes, parcel.cuts);
         // A copy lets the rest of the parcel go.
         let bytes = Bytes::copy_from_slice(&parcel.tracks.bytes);
         self.holding.adopted.push(Tracks { bytes, ..parcel.tracks });
@@ -249,11 +262,12 @@ impl Shard {
         self.lingering.clear();
         self.forming.clear();
         self.jumped.clear();
+        self.cuts = Default::default();
         self.arrived.clear();
         std::mem::take(&mut self.fleet)
     }
 
-    fn take_in(&mut self, profiles: &[u8], tracks: &[u8]) {
+    fn take_in(&mut self, profiles: &[u8], tracks: &[u8], cuts: Vec<(Vehicle, Shares)>) {
         let mut table = self.history.table();
         for Profile { vehicle, marks, banner, linger, forming, jumped } in items(profiles) {
             let slot = self.fleet.add(vehicle);
@@ -262,6 +276,9 @@ impl Shard {
             self.lingering.extend(linger.map(|it| (slot, it)));
             self.forming.extend(forming.map(|it| (slot, it)));
             self.jumped.extend(jumped.map(|it| (slot, it)));
+        }
+        for (vehicle, shares) in cuts {
+            self.cuts.set(self.fleet.find(vehicle.as_bytes()).expect("it has a profile"), shares);
         }
         let history = table.into_history(self.settings(), self.slots());
         self.has_labels = history.has_labels();

@@ -8,6 +8,7 @@
 
 mod backlog;
 mod change;
+mod cuts;
 mod fixes;
 mod fleet;
 mod form;
@@ -83,6 +84,7 @@ pub struct Shard {
     forming: BTreeMap<Slot, Slice>,
     /// The vehicles whose segment had a jump within the duration, and when last.
     jumped: BTreeMap<Slot, Slice>,
+    cuts: cuts::Cuts,
     /// For each slice in which fixes came into view, the time of the latest.
     arrivals: BTreeMap<Slice, Millis>,
     /// For the same slices, how many fixes came.
@@ -121,6 +123,7 @@ impl Shard {
             lingering: BTreeMap::new(),
             forming: BTreeMap::new(),
             jumped: BTreeMap::new(),
+            cuts: Default::default(),
             arrivals: BTreeMap::new(),
             arrived: BTreeMap::new(),
             touched: Vec::new(),
@@ -171,6 +174,7 @@ impl Shard {
             + self.receipts.memory_bytes()
             + self.history.memory_bytes()
             + banners
+            + self.cuts.memory_bytes()
             + allocated(&self.touched)
     }
 
@@ -204,6 +208,7 @@ impl Shard {
 
     fn pass_to(&mut self, next: Slice) {
         while self.next < next {
+            self.cuts.note_all_unheard(self.next);
             let stop = self.coming.front().map_or(next, |(change, _)| change.from_slice.min(next));
             // After one duration, nothing is left in the history to roll out.
             for _ in (self.next..stop).take(self.settings().duration_slices()) {
@@ -227,11 +232,12 @@ impl Shard {
         self.pass_to(next);
     }
 
-    /// Forgets its groups, and keeps their clusters. If all shards do so, and nominate all their candidates,
+    /// Forgets its groups and cuts, and keeps their clusters. If all shards do so, and nominate all their candidates,
     /// the next slice starts those groups anew.
     pub fn forget_groups(&mut self) {
         self.banners.clear();
         self.lingering.clear();
+        self.cuts = Default::default();
     }
 
     /// Gives back the slots at the end that nothing needs, if they are a quarter of all. That changes
@@ -258,11 +264,13 @@ impl Shard {
         self.forming.retain(|_, slice| next - *slice <= pause);
         let duration = self.rule.settings.duration_slices() as Slice;
         self.jumped.retain(|_, slice| next - *slice < duration);
+        self.cuts.expire(next);
         let is_needed = |slot| {
             history.newest(slot).is_some()
                 || self.lingering.contains_key(&slot)
                 || self.forming.contains_key(&slot)
                 || self.jumped.contains_key(&slot)
+                || self.cuts.by_slot().contains_key(&slot)
         };
         self.fleet.evict(&self.rule, floor_ms, is_needed);
         self.holding.expire(floor_ms);

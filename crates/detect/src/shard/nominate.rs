@@ -12,8 +12,8 @@ use super::history::{Changes, Digests, Judgements, Mark, Past, set_bits};
 use super::{Draft, Segments, Shard};
 use crate::cells::{Label, NO_LABEL};
 use crate::chain::{
-    Candidate, Labels, NO_LABELS, Nominations, Preamble, SAME_LABELS, Scope, Wanted, is_under_way,
-    quiet_moving_max, reducer_of,
+    Banner, Candidate, Labels, Linger, NO_LABELS, Nominations, Preamble, SAME_LABELS, Scope,
+    Wanted, is_under_way, quiet_moving_max, reducer_of,
 };
 use crate::track::{Cleaning, Trace};
 use convoy_core::prefetch::prefetch;
@@ -43,6 +43,8 @@ pub struct Reserve {
     pub digests: Digests,
     /// The vehicles whose segment has a jump, in order.
     pub jumps: Vec<(Slot, Vehicle)>,
+    /// The members of cuts that have just fallen silent.
+    pub unheard: Vec<Vehicle>,
     /// A bit for each slot, set for those that the second round may need.
     slots: Vec<u64>,
 }
@@ -140,11 +142,20 @@ impl Shard {
             let (word, bit) = (slot as usize / 64, 1 << (slot % 64));
             (sent[word], quiet[word]) = (sent[word] | bit, quiet[word] & !bit);
         }
+        // A set that a cut holds back has no bearer to speak for it.
+        for &slot in self.cuts.by_slot().keys() {
+            let word = slot as usize / 64;
+            let bit = quiet[word] & 1 << (slot % 64);
+            sent[word] |= bit;
+            quiet[word] &= !bit;
+        }
         let slots = Vec::from_iter(slots_of(&sent));
         let digests = self.history.digests(key, self.settings().warning_lead());
         // Its reducer may be another in the second round, so a block is then sent whole.
         quiet.iter_mut().zip(sent).for_each(|(quiet, sent)| *quiet |= sent);
-        let reserve = Reserve { marks, digests, jumps: self.jumps(segments), slots: quiet };
+        let jumps = self.jumps(segments);
+        let unheard = self.newly_unheard(segments);
+        let reserve = Reserve { marks, digests, jumps, unheard, slots: quiet };
         let has_more = !self.lingering.is_empty();
         let preamble = Preamble {
             is_restless: scope == Scope::Restless,
@@ -152,18 +163,27 @@ impl Shard {
             has_current_rules: self.cleaning() == Cleaning::Excursions,
         };
         let mut nominations = Nominations::new(preamble, reducers, slots.len());
-        // A member of a group that lingers ties it to a block only if it may be in a new group.
-        let reducer = |it: &Candidate| {
-            (!it.lingers || it.label != NO_LABELS).then(|| reducer_of(it.digest, reducers))
-        };
-        self.send(segments, &reserve, &slots, reducer, |_| false, &mut nominations);
+        let mut cuts = reader(self.cuts.by_slot());
+        let mut names = Vec::new();
+        self.each_candidate(segments, &reserve, &slots, |slot, _, candidate, banner| {
+            // A member of a group that lingers ties it to a block only if it may be in a new group.
+            if candidate.lingers && candidate.label == NO_LABELS {
+                return;
+            }
+            names.clear();
+            if let Some(shares) = cuts(slot) {
+                names.extend(self.counting(shares).map(|(id, _)| id.name().to_le_bytes()));
+            }
+            let candidate = Candidate { sent_cuts: &names, ..candidate };
+            nominations.add(reducer_of(candidate.digest, reducers), &candidate, banner);
+        });
         self.nominate_prospects(&reserve, &mut nominations);
         let first = Changes::of(changed, &reserve.marks);
         let judgements = Judgements { first, second: self.history.unrevised() };
         (nominations.finish(), Draft { slice: self.next, judgements, reserve: Arc::new(reserve) })
     }
 
-    /// Sends what the reducers still lack of the blocks that are wanted, and of the groups that linger.
+    /// Sends what the reducers still lack of the blocks and cuts that are wanted, and of the groups that linger.
     pub fn recall(
         &self,
         segments: &Segments,
@@ -178,13 +198,22 @@ impl Shard {
             |&slot: &usize| lingering(slot).is_some() || wanted.has(reserve.digests.of_block(slot));
         let slots = Vec::from_iter(slots_of(&reserve.slots).filter(is_wanted));
         let mut nominations = Nominations::new(Preamble::default(), reducers, slots.len());
-        let reducer = |candidate: &Candidate| Some(wanted.reducer(candidate, reducers));
-        let is_traced = |it: &Candidate| {
-            it.label != NO_LABELS
-                && is_under_way(self.settings(), it.moving)
-                && wanted.has_traces(it.digest)
-        };
-        self.send(segments, reserve, &slots, reducer, is_traced, &mut nominations);
+        self.each_candidate(segments, reserve, &slots, |slot, segment, candidate, banner| {
+            let reducer = wanted.reducer(&candidate, reducers);
+            let is_traced = candidate.label != NO_LABELS
+                && is_under_way(self.settings(), candidate.moving)
+                && wanted.has_traces(candidate.digest);
+            let trace = is_traced.then(|| self.trace(slot as Slot)).flatten();
+            let sent_trace = trace.as_deref().unwrap_or_default();
+            nominations.add(reducer, &Candidate { sent_trace, ..candidate }, banner);
+            // Under new settings all groups go by tags, so the first round has not shown who is unheard.
+            if (wanted.has_fellows(candidate.digest) || self.is_changing())
+                && let Some(fellow) = self.fresh_fellow(reserve, slot, segment)
+            {
+                nominations.add_fellow(reducer, &fellow);
+            }
+        });
+        self.send_fellows(segments, reserve, wanted, &mut nominations);
         nominations.finish()
     }
 
@@ -196,16 +225,14 @@ impl Shard {
         Some(postcard::to_stdvec(&trace).expect("a trace is plain data"))
     }
 
-    /// Writes each of `slots`, which ascend, to the reducer that `choose` gives, if any.
+    /// Hands over each of `slots`, which ascend, with its segment, as a candidate and with what it bears.
     #[inline]
-    fn send(
+    fn each_candidate(
         &self,
         segments: &Segments,
         reserve: &Reserve,
         slots: &[usize],
-        choose: impl Fn(&Candidate) -> Option<usize>,
-        is_traced: impl Fn(&Candidate) -> bool,
-        out: &mut Nominations,
+        mut each: impl FnMut(usize, Option<&Segment>, Candidate, Option<(&Banner, Option<&Linger>)>),
     ) {
         let (mut banners, mut lingering) = (reader(&self.banners), reader(&self.lingering));
         let pasts = &self.history.pasts;
@@ -215,6 +242,8 @@ impl Shard {
                 digest: reserve.digests.of_block(slot),
                 number: banner.map(|_| self.key_of(slot as Slot)),
                 has_jumped: self.has_jumped(reserve, slot as Slot),
+                was_cut_in_this_period: segment.is_none()
+                    && self.was_cut_in_this_period(slot as Slot),
                 ..self.candidate(past, reserve.marks[slot], segment, vehicle)
             };
             if let Some(linger) = linger {
@@ -223,17 +252,13 @@ impl Shard {
                 let is_former = self.cleaning() == Cleaning::LoneFixes;
                 candidate.cluster = if is_former { NO_LABEL } else { reserve.marks[slot].label() };
             }
-            if let Some(reducer) = choose(&candidate) {
-                let trace = is_traced(&candidate).then(|| self.trace(slot as Slot)).flatten();
-                candidate.sent_trace = trace.as_deref().unwrap_or_default();
-                out.add(reducer, &candidate, banner.map(|banner| (banner, linger)));
-            }
+            each(slot, segment, candidate, banner.map(|banner| (banner, linger)));
         });
     }
 
     /// Hands over the segment and the ID of each of `slots`, which ascend.
     #[inline]
-    fn visit<'a>(
+    pub(super) fn visit<'a>(
         &'a self,
         segments: &Segments,
         slots: &[usize],

@@ -56,6 +56,7 @@ impl Draft {
         }
         assignments.sort_unstable_by(|a, b| a.order().cmp(&b.order()));
         notices.extend(self.reserve.jumps.iter().map(|(_, it)| (it.clone(), Notice::Jump)));
+        notices.extend(self.reserve.unheard.iter().map(|it| (it.clone(), Notice::Unheard)));
         notices.sort_unstable();
         let Self { slice, judgements: Judgements { first: changes, second }, .. } = self;
         let outcome = Outcome { version: OUTCOME_VERSION, slice, changes, assignments };
@@ -97,6 +98,8 @@ impl Shard {
                 Notice::Release => _ = self.lingering.remove(&slot_of(vehicle)),
                 Notice::Forming => _ = self.forming.insert(slot_of(vehicle), outcome.slice),
                 Notice::Jump => _ = self.jumped.insert(slot_of(vehicle), outcome.slice),
+                Notice::Cut(id, share) => self.cuts.add(slot_of(vehicle), id, share),
+                Notice::Unheard => self.cuts.note_unheard(slot_of(vehicle), outcome.slice),
             }
         }
         // Every replica can work out the places, so they need not go through the log.

@@ -30,6 +30,7 @@ impl Shard {
                         .get(&slot)
                         .is_some_and(|linger| linger.since < self.next)
                         || self.forming.contains_key(&slot)
+                        || self.is_in_a_cut(slot)
                         || self.has_jumped(reserve, slot),
                     vehicle: self.fleet.records[runner.slot].vehicle.as_bytes(),
                     outlook: Outlook::new(settings, self.next, &view),

@@ -8,6 +8,7 @@ use convoy_core::{Millis, Settings, Slice};
 use serde::{Deserialize, Serialize};
 
 use super::change::{Legacy, rule};
+use super::cuts::Cuts;
 use super::fleet::{Fleet, Slot};
 use super::handover::Holding;
 use super::history::{History, Judgements, SavedFirsts, SavedHistory};
@@ -16,7 +17,9 @@ use crate::Deferred;
 use crate::chain::{Banner, Linger};
 use crate::track::Cleaning;
 
-const SNAPSHOT_VERSION: u8 = 6;
+const SNAPSHOT_VERSION: u8 = 7;
+/// Release 0.6.1 wrote no [`Extension`].
+const SNAPSHOT_VERSION_NO_EXTENSION: u8 = 6;
 /// The same parts, of a shard whose next slice is cleaned by [`Cleaning::LoneFixes`], as are all before.
 const SNAPSHOT_VERSION_LONE_FIXES: u8 = 5;
 /// Releases up to 0.5.0 wrote no jumps and no [`Holding`].
@@ -59,21 +62,39 @@ struct Addendum {
     legacy: Option<Legacy>,
 }
 
+/// Follows a [`Snapshot`].
+#[derive(Serialize, Deserialize)]
+struct Extension {
+    cleaning: Cleaning,
+    cuts: Cuts,
+}
+
+impl Extension {
+    /// What a snapshot of an earlier version implies.
+    fn implied_by(version: u8) -> Self {
+        let cleaning = match version {
+            SNAPSHOT_VERSION_NO_EXTENSION => Cleaning::Excursions,
+            _ => Cleaning::LoneFixes,
+        };
+        Self { cleaning, cuts: Cuts::default() }
+    }
+}
+
 /// The parts of a snapshot, in their order.
 type Snapshot = ((Head, SavedHistory, Tail), (SavedFirsts, Addendum), Jumped, Option<Holding>);
 type Jumped = BTreeMap<Slot, Slice>;
 
 /// A shard as it was, with the slow part of saving it still to do.
-pub struct Capture(Head, Deferred<History>, Tail, Addendum, Jumped, Holding);
+pub struct Capture(Head, Deferred<History>, Tail, Addendum, Jumped, Holding, Extension);
 
 impl Capture {
     /// Everything but the fixes. Replicas at the same log entry give the same bytes.
     pub fn save(&self) -> Vec<u8> {
         let out = Vec::with_capacity(self.0.vehicles.len() * 3);
-        let Self(head, history, tail, addendum, jumped, holding) = self;
+        let Self(head, history, tail, addendum, jumped, holding, extension) = self;
         let (finals, firsts) = history.save();
-        postcard::to_extend(&(head, finals, tail, firsts, addendum, jumped, Some(holding)), out)
-            .expect("a snapshot is plain data")
+        let parts = (head, finals, tail, firsts, addendum, jumped, Some(holding), extension);
+        postcard::to_extend(&parts, out).expect("a snapshot is plain data")
     }
 }
 
@@ -87,10 +108,7 @@ impl Shard {
         let given_back = self.fleet.slots_ever() - self.fleet.records.len();
         vehicles.resize(vehicles.len() + given_back, 0);
         let head = Head {
-            version: match self.cleaning() {
-                Cleaning::LoneFixes => SNAPSHOT_VERSION_LONE_FIXES,
-                Cleaning::Excursions => SNAPSHOT_VERSION,
-            },
+            version: SNAPSHOT_VERSION,
             settings: *self.settings(),
             shard: self.shard,
             shards: self.shards,
@@ -114,22 +132,25 @@ impl Shard {
             },
             self.jumped.clone(),
             self.holding.clone(),
+            Extension { cleaning: self.cleaning(), cuts: self.cuts.clone() },
         )
     }
 
     /// Reads what [`Capture::save`] gave. The shard is whole once its fixes are back: see
     /// [`Self::reload_from_ms`] and [`Self::reload`].
     pub fn load(bytes: &[u8]) -> Result<Self, LoadError> {
-        let saved = match bytes.first() {
-            Some(&(SNAPSHOT_VERSION | SNAPSHOT_VERSION_LONE_FIXES)) | None => {
-                postcard::from_bytes(bytes)
+        let &version = bytes.first().ok_or(LoadError::Damaged)?;
+        let extended = |snapshot| (snapshot, Extension::implied_by(version));
+        let saved = match version {
+            SNAPSHOT_VERSION => postcard::from_bytes(bytes),
+            SNAPSHOT_VERSION_NO_EXTENSION | SNAPSHOT_VERSION_LONE_FIXES => {
+                postcard::from_bytes(bytes).map(extended)
             }
-            Some(&SNAPSHOT_VERSION_NO_JUMPS) => {
-                postcard::from_bytes(bytes).map(|(bare, more)| (bare, more, Jumped::new(), None))
-            }
-            Some(&SNAPSHOT_VERSION_BARE) => postcard::from_bytes(bytes)
-                .map(|bare| (bare, Default::default(), Jumped::new(), None)),
-            Some(&other) => return Err(LoadError::Version(other)),
+            SNAPSHOT_VERSION_NO_JUMPS => postcard::from_bytes(bytes)
+                .map(|(bare, more)| extended((bare, more, Jumped::new(), None))),
+            SNAPSHOT_VERSION_BARE => postcard::from_bytes(bytes)
+                .map(|bare| extended((bare, Default::default(), Jumped::new(), None))),
+            other => return Err(LoadError::Version(other)),
         };
         let mut shard = saved.ok().and_then(Self::restore).ok_or(LoadError::Damaged)?;
         shard.shrink(&Judgements::default());
@@ -137,12 +158,10 @@ impl Shard {
         Ok(shard)
     }
 
-    fn restore(
-        ((saved, finals, tail), (firsts, addendum), jumped, holding): Snapshot,
-    ) -> Option<Self> {
+    fn restore((snapshot, extension): (Snapshot, Extension)) -> Option<Self> {
+        let ((saved, finals, tail), (firsts, addendum), jumped, holding) = snapshot;
+        let Extension { cleaning, cuts } = extension;
         let Head { settings, shard, shards, sealed, next, .. } = saved;
-        let is_old = saved.version < SNAPSHOT_VERSION;
-        let cleaning = if is_old { Cleaning::LoneFixes } else { Cleaning::Excursions };
         settings.check().ok()?;
         let slices = -TIME_END_MS..TIME_END_MS / settings.slice_ms;
         let in_range = shard < shards
@@ -160,6 +179,7 @@ impl Shard {
                 .keys()
                 .chain(forming.keys())
                 .chain(jumped.keys())
+                .chain(cuts.by_slot().keys())
                 .all(|&slot| (slot as usize) < slots);
         fits.then(|| Self {
             sealed,
@@ -172,6 +192,7 @@ impl Shard {
             lingering,
             forming,
             jumped,
+            cuts,
             legacy,
             rule: rule(settings, legacy, cleaning),
             holding: holding.unwrap_or_else(|| Holding::new(shard as usize, shards as usize)),

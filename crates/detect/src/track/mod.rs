@@ -11,7 +11,7 @@ mod position;
 mod trace;
 
 use convoy_core::geo::METRES_PER_E7;
-use convoy_core::{Fix, Millis, Segment, Settings, Slice};
+use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice};
 
 pub use cleaning::{Cleaning, clean};
 pub use outlook::Outlook;
@@ -120,6 +120,17 @@ pub(crate) fn segment_at(
         |to: usize| track.has_leg(to - 2) && !is_possible(settings, &fixes[to - 1], &fixes[to]);
     let jumps = (2..track.passed(instants.end_ms())).any(is_jump).into();
     Some(Segment { jumps, ..segment })
+}
+
+/// Where a cleaned view puts a vehicle at a slice's start: as an end is placed, or else at its latest fix.
+pub fn place_at_start(settings: &Settings, slice: Slice, fixes: &[Fix]) -> Option<Point> {
+    let track = Cleaned { settings, fixes };
+    let start_ms = settings.start_of(slice);
+    let passed = track.passed(start_ms);
+    let Some([a, b]) = picks::pick_end(settings, &track, passed, start_ms) else {
+        return fixes[..passed].last().map(|fix| fix.point);
+    };
+    Some(Line::new(spot(&fixes[a], start_ms), spot(&fixes[b], start_ms), 0.0).point())
 }
 
 /// Whether a vehicle can have gone from `a` to the later fix `b`.

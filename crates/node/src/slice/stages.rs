@@ -8,7 +8,7 @@ use convoy_core::Slice;
 use convoy_detect::cells::Routing;
 use convoy_detect::chain::{Reducer, Wanted};
 use convoy_detect::{Draft, Segments, cells};
-use convoy_service::THIRD_VERSION;
+use convoy_service::{FIFTH_VERSION, THIRD_VERSION};
 use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep};
 
@@ -252,6 +252,9 @@ impl Step<'_> {
         let mut reducer = Reducer::under(settings, self.run.slice, map);
         if self.layout.version < THIRD_VERSION {
             reducer = reducer.by_old_rule();
+        }
+        if self.layout.version < FIFTH_VERSION {
+            reducer = reducer.without_cuts();
         }
         self.decide(part, Post::Candidates, reducer).await
     }

@@ -1,0 +1,311 @@
+//! Holding back the pieces into which silence has cut a group.
+//!
+//! A vehicle without a segment links nobody, so a crowd falls apart when some of its trackers stop. A
+//! *cut* records who was in such a group, and where. Its members are each other's *fellows*. A small set of
+//! fellows is no group of its own until the others show that it has left them.
+//!
+//! Each member's shard keeps its [`Share`] in a cut. A reducer that meets such a set asks for the cut, and
+//! gets all its fellows in the second round. See `journal/unheard-is-not-gone.md`.
+
+use std::collections::BTreeMap;
+
+use convoy_core::{Kind, Point, Settings, Slice};
+use foldhash::HashSet;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Candidate, NO_LABELS, SAME_LABELS, is_under_way, quiet};
+use crate::cells::Label;
+
+/// A group is thinned if one in so many of its members falls silent in one slice.
+const THINNED_BY_ONE_IN: usize = 20;
+/// A set is in doubt if one in so many of its former neighbours is missing.
+const DOUBTED_BY_ONE_IN: usize = 4;
+/// How many of the fellows that were nearest to a set, and are heard, are asked where it is.
+const WITNESSES: usize = 16;
+/// A witness is away once its distance has doubled, or grown by the first of these, and then by the second.
+/// Less than that happens within a jam, as it stretches.
+const STRETCH_RADII_MAX: f64 = 10.0;
+const AWAY_RADII: f64 = 3.0;
+/// So far around a set, fellows count as its surroundings.
+const AROUND_RADII: f64 = 5.0;
+/// With few witnesses, what is heard stands for the group if it is one in so many of its members.
+const SAMPLE_OF_ONE_IN: usize = 4;
+
+/// Names a cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CutId {
+    pub slice: Slice,
+    /// The last slice in which it can hold a set back.
+    pub last: Slice,
+    /// Stands for its group.
+    pub tag: u64,
+}
+
+impl CutId {
+    /// What it is asked for by. Two cuts of one name only meet on one reducer.
+    pub fn name(self) -> u64 {
+        xxh3_64_with_seed(&self.slice.to_le_bytes(), self.tag)
+    }
+}
+
+/// What a cut records of one member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Share {
+    /// Where it was at the start of the cut's slice.
+    pub place: Point,
+    /// In how many segments of the duration up to that slice it was moving.
+    pub moving: u8,
+    /// The first slice, from that one on, in which it had no segment.
+    pub unheard_in: Option<Slice>,
+}
+
+/// A member of a cut, then and now.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Fellow<'a> {
+    /// `None` for a cut that may be made in this slice.
+    pub cut: Option<CutId>,
+    pub vehicle: &'a [u8],
+    pub then: Share,
+    /// Where it is at the end of slice `n`, if it has a segment.
+    pub place: Option<Point>,
+    /// In how many of the slices `n-D+1` to `n` it was moving.
+    pub moving: u8,
+    /// Its labels in slices `n-D+1` and `n`.
+    pub first_cluster: Label,
+    pub cluster: Label,
+}
+
+/// The fellows that a reducer has been sent.
+#[derive(Default)]
+pub struct Cuts<'a> {
+    members: BTreeMap<CutId, Vec<Fellow<'a>>>,
+    /// The cuts that each vehicle is in, in order.
+    of_vehicles: Vec<(&'a [u8], CutId)>,
+    /// Those for the cuts that may be made in this slice, by vehicle.
+    fresh: BTreeMap<&'a [u8], Fellow<'a>>,
+}
+
+impl<'a> Cuts<'a> {
+    pub fn new(fellows: impl Iterator<Item = Fellow<'a>>) -> Self {
+        let mut cuts = Self::default();
+        for fellow in fellows {
+            if let Some(id) = fellow.cut {
+                cuts.members.entry(id).or_default().push(fellow);
+                cuts.of_vehicles.push((fellow.vehicle, id));
+            } else {
+                cuts.fresh.insert(fellow.vehicle, fellow);
+            }
+        }
+        cuts.of_vehicles.sort_unstable();
+        cuts
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.members.is_empty() && self.fresh.is_empty()
+    }
+
+    /// A vehicle as a member of a cut that is made in this slice, unless its view has no place for it.
+    pub fn fresh(&self, vehicle: &[u8]) -> Option<Fellow<'a>> {
+        self.fresh.get(vehicle).copied()
+    }
+
+    /// Whether a cut of an earlier slice holds a set back.
+    pub fn hold(&self, settings: &Settings, set: &HashSet<&[u8]>) -> bool {
+        let mut ids = Vec::new();
+        for &vehicle in set {
+            let from = self.of_vehicles.partition_point(|it| it.0 < vehicle);
+            let own = self.of_vehicles[from..].iter().take_while(|it| it.0 == vehicle);
+            ids.extend(own.map(|it| it.1));
+        }
+        ids.sort_unstable();
+        ids.dedup();
+        ids.iter().any(|id| holds(settings, id.slice, &self.members[id], set))
+    }
+}
+
+/// Whether a group is cut for the members that have just fallen silent, even if it has no piece yet.
+pub fn is_thinned(settings: &Settings, (kind, size): (Kind, u32), unheard: &[&Candidate]) -> bool {
+    let can_have_pieces = match kind {
+        Kind::Crowd => true,
+        Kind::Convoy => size >= 2 * settings.group_size,
+        // Parked trackers are switched off all the time, and the gaps that they leave do not grow.
+        Kind::Stationary => false,
+    };
+    // A dead spot takes a few in each slice. One cut in a period will do for them all.
+    let is_news = |it: &&Candidate| is_under_way(settings, it.moving) && !it.was_cut_in_this_period;
+    can_have_pieces
+        && (THINNED_BY_ONE_IN * unheard.len() >= size as usize || unheard.iter().any(is_news))
+}
+
+/// What a block needs in the second round, if its sets are to be judged.
+#[derive(Default)]
+pub struct Needs {
+    /// The names of the cuts that may hold one back.
+    pub names: Vec<u64>,
+    /// Whether one of its groups may be cut in this slice.
+    pub may_be_cut: bool,
+}
+
+impl Needs {
+    /// `members` are sorted by label. Unless they are `whole`, some quiet ones have nobody to stand for them.
+    pub fn of(settings: &Settings, members: &[Candidate], is_whole: bool) -> Self {
+        let mut needs = Self::default();
+        let mut sets = 0;
+        let mut has_small_set = false;
+        for set in members.chunk_by(|a, b| a.label == b.label) {
+            let size: usize = set.iter().map(|it| 1 + it.followers as usize).sum();
+            let may_be_larger = !is_whole && set[0].label == SAME_LABELS;
+            if set[0].label == NO_LABELS || size < settings.group_size as usize && !may_be_larger {
+                continue;
+            }
+            sets += 1;
+            if size <= *settings.warning_sizes().end() {
+                has_small_set = true;
+                needs.names.extend(set.iter().flat_map(Candidate::cut_names));
+            }
+        }
+        needs.names.sort_unstable();
+        needs.names.dedup();
+
+        let mut unheard = Vec::from_iter(members.iter().filter(|it| it.place.is_none()));
+        unheard.sort_unstable_by_key(|it| it.old_label);
+        needs.may_be_cut = members.iter().any(|bearer| {
+            let Some((kind, size)) = bearer.old_group() else { return false };
+            let own = &unheard[unheard.partition_point(|it| it.old_label < bearer.old_label)..];
+            let own = &own[..own.partition_point(|it| it.old_label == bearer.old_label)];
+            // The only set that is left of a small group carries it on.
+            let has_piece = has_small_set && (sets > 1 || kind == Kind::Crowd);
+            !own.is_empty() && (has_piece || !is_whole || is_thinned(settings, (kind, size), own))
+        });
+        needs
+    }
+
+    pub fn are_none(&self) -> bool {
+        self.names.is_empty() && !self.may_be_cut
+    }
+}
+
+/// Whether the cut that was made of these `fellows` in a slice holds a set back.
+pub fn holds(settings: &Settings, slice: Slice, fellows: &[Fellow], set: &HashSet<&[u8]>) -> bool {
+    let own = Vec::from_iter(fellows.iter().filter(|it| set.contains(it.vehicle)));
+    if 2 * own.len() <= set.len() {
+        return false;
+    }
+    // Fellows that are heard again belong to no set for a whole duration, but they do share its cluster.
+    let (company, others): (Vec<&Fellow>, Vec<&Fellow>) =
+        fellows.iter().partition(|it| it.cluster == own[0].cluster);
+    let others_heard = others.iter().filter(|it| it.place.is_some()).count();
+    let is_with_the_rest =
+        company.len() >= set.len() + settings.group_size as usize && company.len() > others_heard;
+    if (company.len() > settings.crowd_above as usize || is_with_the_rest)
+        && company.iter().any(|it| it.then.unheard_in.is_some())
+    {
+        return true;
+    }
+    let nearest = nearest_then(settings, &company, &others);
+    if !is_in_doubt(settings, slice, &own, &nearest) {
+        return false;
+    }
+    let heard = nearest.iter().filter(|(_, fellow)| fellow.place.is_some());
+    let witnesses = Vec::from_iter(heard.take(WITNESSES).copied());
+    if has_left(settings, &company, &witnesses, &others) {
+        return false;
+    }
+    if witnesses.len() == WITNESSES {
+        return true;
+    }
+    let is_sample = SAMPLE_OF_ONE_IN * (company.len() + witnesses.len()) >= fellows.len();
+    let was_accompanied = others.iter().any(|it| it.first_cluster == own[0].first_cluster);
+    !has_set_off(settings, &own) && (is_sample || was_accompanied)
+}
+
+fn distance_m(from: impl Iterator<Item = Point>, to: Point) -> f64 {
+    from.map(|it| it.distance_m2(to)).fold(f64::INFINITY, f64::min).sqrt()
+}
+
+/// Each of the `others` that may be a former neighbour or a witness of a `company`, with its former
+/// distance from that, the nearest first.
+fn nearest_then<'a>(
+    settings: &Settings,
+    company: &[&Fellow],
+    others: &[&'a Fellow<'a>],
+) -> Vec<(f64, &'a Fellow<'a>)> {
+    // A large crowd can have many pieces. One distance rules out most of it for each.
+    let from_pivot_m = |fellow: &Fellow| company[0].then.place.distance_m(fellow.then.place);
+    let heard = others.iter().filter(|it| it.place.is_some());
+    let mut heard_m = Vec::from_iter(heard.map(|it| from_pivot_m(it)));
+    let mut reach_m = f64::INFINITY;
+    if heard_m.len() >= WITNESSES {
+        let (_, last_witness_m, _) = heard_m.select_nth_unstable_by(WITNESSES - 1, f64::total_cmp);
+        let extent_m = company.iter().map(|it| from_pivot_m(it)).fold(0.0, f64::max);
+        // Distances are those of a flat map, so the triangle inequality needs some room.
+        reach_m = 1.5 * (*last_witness_m + extent_m + settings.radius_m);
+    }
+    let mut nearest = Vec::new();
+    for &other in others.iter().filter(|it| from_pivot_m(it) <= reach_m) {
+        nearest.push((distance_m(company.iter().map(|it| it.then.place), other.then.place), other));
+    }
+    nearest.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.vehicle.cmp(b.1.vehicle)));
+    nearest
+}
+
+/// Whether the silence of its former neighbours can explain why a set is alone, in the cut of a slice.
+fn is_in_doubt(
+    settings: &Settings,
+    slice: Slice,
+    own: &[&Fellow],
+    nearest: &[(f64, &Fellow)],
+) -> bool {
+    let Some(&(least_m, _)) = nearest.first() else { return false };
+    let neighbours = &nearest[..nearest.partition_point(|it| it.0 <= least_m + settings.radius_m)];
+    let unheard = neighbours.iter().map(|it| it.1).filter(|it| it.place.is_none());
+    if unheard.clone().count() == neighbours.len() {
+        return true;
+    }
+    // In any jam, trips end one by one, until a good part of an old cut is unheard. So only those that fell
+    // silent with the cut are missing, unless the set has itself just come through the same dead spot.
+    let is_back = 2 * own.iter().filter(|it| it.then.unheard_in.is_some()).count() > own.len();
+    let onset_end = Some(slice + settings.onset_slices());
+    let missing = unheard.filter(|it| is_back || it.then.unheard_in <= onset_end).count();
+    DOUBTED_BY_ONE_IN * missing >= neighbours.len()
+}
+
+/// Whether a company's witnesses are seen elsewhere.
+fn has_left(
+    settings: &Settings,
+    company: &[&Fellow],
+    witnesses: &[(f64, &Fellow)],
+    others: &[&Fellow],
+) -> bool {
+    let radius_m = settings.radius_m;
+    let is_within = |fellow: &Fellow, limit_m: f64| {
+        let places = company.iter().filter_map(|it| it.place);
+        fellow.place.is_some_and(|place| distance_m(places, place) <= limit_m)
+    };
+    let mut staying = Vec::new();
+    for &(then_m, witness) in witnesses {
+        let limit_m = then_m + then_m.min(STRETCH_RADII_MAX * radius_m) + AWAY_RADII * radius_m;
+        if is_within(witness, limit_m) {
+            staying.push(witness.vehicle);
+        }
+    }
+    let away = witnesses.len() - staying.len();
+    if away <= staying.len() {
+        return false;
+    }
+    if staying.is_empty() {
+        return true;
+    }
+    // Where lanes move at different speeds, other fellows take the place of those that are away.
+    let is_around =
+        |it: &&&Fellow| staying.contains(&it.vehicle) || is_within(it, AROUND_RADII * radius_m);
+    others.iter().filter(is_around).take(away).count() < away
+}
+
+/// Whether most of a set stood when its group was cut, and are now under way.
+fn has_set_off(settings: &Settings, own: &[&Fellow]) -> bool {
+    let stood = |fellow: &Fellow| fellow.then.moving <= quiet::moving_max(settings);
+    let count = own.iter().filter(|it| stood(it) && is_under_way(settings, it.moving)).count();
+    2 * count > own.len()
+}

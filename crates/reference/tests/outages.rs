@@ -1,0 +1,441 @@
+//! Silence makes no convoy of a crowd, and hides none that leaves it. A failure names its seed.
+//!
+//! Each case is run by the reference and by the shards, which must agree.
+
+use std::convert::Infallible;
+use std::f64::consts::TAU;
+use std::ops::Range;
+
+use convoy_core::{
+    Ending, Event, Fix, GroupChange, Kind, Millis, Point, ReceivedBatch, Roster, Settings, Slice,
+    SliceEvents,
+};
+use convoy_detect::Shard;
+use convoy_detect::local::Local;
+use convoy_reference::{Reference, Report};
+use rand::prelude::*;
+use rayon::prelude::*;
+
+#[allow(dead_code, reason = "the other tests use the rest")]
+mod common;
+#[path = "../../detect/tests/common/moves.rs"]
+mod moves;
+use common::{moved, seeds};
+
+const START_MS: Millis = 1_780_300_800_000;
+/// The first five vehicles are those that may drive off.
+const LEAVERS: usize = 5;
+
+/// When it was received, and whose it is.
+type Row = (Millis, String, Fix);
+
+/// Vehicles in lanes along a wide bend.
+#[derive(Clone, Debug)]
+struct Crowd {
+    size: usize,
+    lanes: usize,
+    spacing_m: f64,
+    speed_mps: f64,
+    /// How much faster each lane is than the one before.
+    shear_mps: f64,
+    /// How far stop-and-go waves move a vehicle to and fro, against the mean flow.
+    wave_m: f64,
+    /// The shortest and the longest interval of its trackers.
+    intervals_s: [f64; 2],
+    delay_s_max: f64,
+}
+
+/// Whose trackers stop.
+#[derive(Clone, Copy, Debug)]
+enum Victims {
+    /// Those of one carrier.
+    Scattered,
+    /// Those of one stretch of the crowd.
+    Stretch,
+    /// Each in its turn, as the crowd drives through a dead spot that is as long as the outage.
+    Tunnel,
+}
+
+#[derive(Clone, Debug)]
+struct Outage {
+    span_s: Range<f64>,
+    share: f64,
+    victims: Victims,
+    /// Whether trackers send what they have missed when they are back.
+    has_backlog: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Case {
+    seed: u64,
+    crowd: Crowd,
+    outage: Option<Outage>,
+    /// When five turn off, and drive away at 15 m/s.
+    leave_s: Option<f64>,
+    end_s: f64,
+}
+
+impl Crowd {
+    fn new(rng: &mut StdRng) -> Self {
+        let (lanes, spacing_m, speed_mps) = match rng.random_range(0..4) {
+            0 => (rng.random_range(1..12), rng.random_range(6.0..20.0), 0.0),
+            1 => (rng.random_range(1..4), rng.random_range(8.0..20.0), rng.random_range(0.3..2.5)),
+            2 => (rng.random_range(1..4), rng.random_range(12.0..25.0), rng.random_range(2.5..8.0)),
+            _ => {
+                (rng.random_range(1..3), rng.random_range(20.0..40.0), rng.random_range(8.0..25.0))
+            }
+        };
+        let is_slow = speed_mps > 0.0 && speed_mps < 8.0;
+        let rates_s = [[2.0, 5.0], [10.0, 10.0], [30.0, 30.0], [2.0, 30.0], [12.0, 20.0]];
+        Self {
+            size: (60.0 * 8.0_f64.powf(rng.random())) as usize,
+            lanes,
+            spacing_m,
+            speed_mps,
+            shear_mps: if is_slow && rng.random() { rng.random_range(0.0..0.3) } else { 0.0 },
+            wave_m: if is_slow && rng.random() { 10.0 * speed_mps } else { 0.0 },
+            intervals_s: *rates_s.choose(rng).unwrap(),
+            delay_s_max: *[1.0, 10.0, 44.0].choose(rng).unwrap(),
+        }
+    }
+
+    /// The leavers are in the middle.
+    fn rank(&self, vehicle: usize) -> usize {
+        (vehicle + self.size / 2) % self.size
+    }
+
+    /// Metres east and north.
+    fn place_m(&self, vehicle: usize, time_s: f64) -> [f64; 2] {
+        const BEND_M: f64 = 9_000.0;
+        let (row, lane) = if vehicle < LEAVERS {
+            (self.rank(0) / self.lanes + vehicle, 0)
+        } else {
+            (self.rank(vehicle) / self.lanes, self.rank(vehicle) % self.lanes)
+        };
+        let back_m = row as f64 * self.spacing_m;
+        let wave_m = self.wave_m * (TAU * (time_s / 90.0 - back_m / 900.0)).sin();
+        let speed_mps = self.speed_mps + lane as f64 * self.shear_mps;
+        let angle = (speed_mps * time_s - back_m + wave_m) / BEND_M;
+        let radius_m = BEND_M - 4.0 * lane as f64;
+        [radius_m * angle.sin(), radius_m * angle.cos()]
+    }
+}
+
+impl Outage {
+    fn new(rng: &mut StdRng, crowd: &Crowd) -> Self {
+        let start_s = rng.random_range(260.0..300.0);
+        Self {
+            span_s: start_s..start_s + 30.0 * 28.0_f64.powf(rng.random()),
+            share: if rng.random_bool(0.25) { 1.0 } else { rng.random_range(0.03..0.97) },
+            victims: match rng.random_range(0..10) {
+                0..6 => Victims::Scattered,
+                6..8 if crowd.speed_mps >= 8.0 => Victims::Tunnel,
+                _ => Victims::Stretch,
+            },
+            has_backlog: rng.random(),
+        }
+    }
+
+    /// How much later than the first a vehicle meets it.
+    fn lag_s(&self, crowd: &Crowd, vehicle: usize) -> f64 {
+        let back_m = (crowd.rank(vehicle) / crowd.lanes) as f64 * crowd.spacing_m;
+        if matches!(self.victims, Victims::Tunnel) { back_m / crowd.speed_mps } else { 0.0 }
+    }
+}
+
+impl Case {
+    fn new(seed: u64) -> Self {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let crowd = Crowd::new(rng);
+        let outage = Outage::new(rng, &crowd);
+        Self { seed, crowd, end_s: outage.span_s.end + 300.0, outage: Some(outage), leave_s: None }
+    }
+
+    fn place_m(&self, vehicle: usize, time_s: f64) -> [f64; 2] {
+        let Some(leave_s) = self.leave_s.filter(|&it| vehicle < LEAVERS && time_s > it) else {
+            return self.crowd.place_m(vehicle, time_s);
+        };
+        // They turn outwards for 15 s, and keep their places in the file.
+        let since_s = time_s - leave_s;
+        let turned_s = if since_s < 15.0 { since_s * since_s / 30.0 } else { since_s - 7.5 };
+        let from_m = self.crowd.place_m(vehicle, time_s - turned_s);
+        let first_m = self.crowd.place_m(0, leave_s);
+        let scale = 15.0 * turned_s / first_m[0].hypot(first_m[1]);
+        [from_m[0] + first_m[0] * scale, from_m[1] + first_m[1] * scale]
+    }
+
+    /// The vehicles whose trackers stop.
+    fn victims(&self) -> Vec<bool> {
+        let (rng, size) = (&mut StdRng::seed_from_u64(!self.seed), self.crowd.size);
+        let Some(outage) = &self.outage else { return vec![false; size] };
+        let count = (outage.share * size as f64) as usize;
+        let from = rng.random_range(0..=size - count);
+        let is_victim = |vehicle| match outage.victims {
+            _ if vehicle < LEAVERS && self.leave_s.is_some() => false,
+            Victims::Tunnel => true,
+            Victims::Scattered => rng.random_bool(outage.share),
+            Victims::Stretch => (from..from + count).contains(&self.crowd.rank(vehicle)),
+        };
+        (0..size).map(is_victim).collect()
+    }
+
+    fn rows(&self) -> Vec<Row> {
+        let (origin, crowd) = (Point::from_degrees(48.0, 11.0), &self.crowd);
+        let mut rows = Vec::new();
+        for (vehicle, is_victim) in self.victims().into_iter().enumerate() {
+            let rng = &mut StdRng::seed_from_u64(self.seed << 16 | vehicle as u64);
+            let interval_s = rng.random_range(crowd.intervals_s[0]..=crowd.intervals_s[1]);
+            let phase_s = 2.0 + rng.random_range(0.0..interval_s);
+            let delay_s = rng.random_range(0.0..crowd.delay_s_max);
+            // All are heard from the start, so that they are a crowd from the start.
+            let times_s = (0..).map(|step| phase_s + f64::from(step) * interval_s);
+            for time_s in [0.0].into_iter().chain(times_s.take_while(|&it| it < self.end_s + 45.0))
+            {
+                let place_m = self.place_m(vehicle, time_s);
+                let point = moved(origin, place_m.map(|it| it + rng.random_range(-4.0..4.0)));
+                let mut received_s = time_s + delay_s;
+                if let Some(outage) = &self.outage
+                    && is_victim
+                    && let lag_s = outage.lag_s(crowd, vehicle)
+                    && outage.span_s.contains(&(time_s - lag_s))
+                {
+                    if !outage.has_backlog {
+                        continue;
+                    }
+                    received_s = outage.span_s.end + lag_s + delay_s;
+                }
+                let fix = Fix::new(millis(time_s), point);
+                rows.push((millis(received_s), format!("v{vehicle:03}"), fix));
+            }
+        }
+        rows.sort_by_key(|row| row.0);
+        rows
+    }
+
+    /// The reference's events, with cuts from a slice on.
+    fn reference(&self, rows: &[Row], cuts_from: Slice) -> Vec<SliceEvents> {
+        let (settings, last) = (settings(), slice_of(self.end_s));
+        let mut reference =
+            Reference::new(settings, slice_of(0.0), Roster::default()).with_cuts_from(cuts_from);
+        let mut slices = Vec::new();
+        let each = &mut |report: Report| {
+            slices.extend(Some(report.events).filter(|it| !it.events.is_empty()));
+            Ok::<_, Infallible>(())
+        };
+        let rows = Vec::from_iter(rows.iter().map(|(ms, id, fix)| (id.as_bytes(), *fix, *ms)));
+        for rows in rows.chunk_by(|a, b| settings.closed_at(a.2) == settings.closed_at(b.2)) {
+            let Ok(()) = reference.close(settings.closed_at(rows[0].2).min(last), each);
+            reference.ingest(rows);
+        }
+        let Ok(()) = reference.close(last, each).and_then(|()| reference.flush(each));
+        slices
+    }
+
+    /// The shards' events, while ranges move and shards restart.
+    fn partitioned(&self, rows: &[Row]) -> Vec<SliceEvents> {
+        let (settings, rng) = (settings(), &mut StdRng::seed_from_u64(self.seed));
+        let mut local = Local::new(settings, rng.random_range(1..6), settings.closed_at(START_MS));
+        let (mut slices, mut rows) = (Vec::new(), rows.iter().peekable());
+        let mut archives = Vec::<Vec<(Vec<u8>, [(Fix, Millis); 1])>>::new();
+        for slice in local.next()..=slice_of(self.end_s) {
+            let mut batch = ReceivedBatch::default();
+            while let Some((ms, id, fix)) = rows.next_if(|row| row.0 < settings.close_of(slice)) {
+                batch.push(id.as_bytes(), fix, *ms).unwrap();
+            }
+            archives.resize(local.shards().len(), Vec::new());
+            local.ingest_with(&[batch], &mut archives, |archive, vehicle, fix, received_ms| {
+                archive.push((vehicle.to_vec(), [(*fix, received_ms)]));
+            });
+            local.seal(slice);
+            let plan = local.plan(rng.random_range(1..5));
+            let events = local.detect_under(&plan, rng.random_range(1..5), |_| {});
+            slices.extend(Some(events).filter(|it| !it.events.is_empty()));
+            if rng.random_bool(0.03) {
+                local.move_ranges(&moves::random_moves(local.map(), rng));
+            } else if rng.random_bool(0.03) {
+                let (shard, archive) = local.shards_mut().zip(&archives).choose(rng).unwrap();
+                *shard = Shard::load(&shard.capture().save()).unwrap();
+                for (vehicle, track) in archive {
+                    shard.reload([(&vehicle[..], &track[..])].into_iter());
+                }
+                shard.tidy();
+            }
+        }
+        slices
+    }
+
+    fn events(&self) -> Vec<SliceEvents> {
+        let rows = self.rows();
+        let events = self.reference(&rows, Slice::MIN);
+        assert!(self.partitioned(&rows) == events, "the shards differ: {self:?}");
+        events
+    }
+
+    /// The same traffic, with no outage.
+    fn heard(&self) -> Self {
+        Self { outage: None, ..self.clone() }
+    }
+
+    /// Those of a rule that takes the unheard for gone.
+    fn events_without_cuts(&self) -> Vec<SliceEvents> {
+        self.reference(&self.rows(), Slice::MAX)
+    }
+
+    /// From when what is heard of the crowd may be a group by itself: once under a quarter of it has
+    /// been alone for the whole duration.
+    fn earned_from(&self) -> Slice {
+        let heard = self.victims().iter().filter(|is_victim| !**is_victim).count();
+        match &self.outage {
+            Some(outage) if heard >= 5 && 4 * heard < self.crowd.size => {
+                slice_of(outage.span_s.start + 180.0)
+            }
+            _ => Slice::MAX,
+        }
+    }
+}
+
+fn settings() -> Settings {
+    Settings { routes: false, ..Settings::default() }
+}
+
+fn millis(time_s: f64) -> Millis {
+    START_MS + (time_s * 1e3) as Millis
+}
+
+fn slice_of(time_s: f64) -> Slice {
+    settings().slice_of(millis(time_s))
+}
+
+/// The first slice with a warning, or with a group that is no crowd.
+fn first_alert(slices: &[SliceEvents]) -> Option<Slice> {
+    let is_alert = |event: &Event| !matches!(event, Event::Group(it) if it.kind == Kind::Crowd);
+    slices.iter().find(|it| it.events.iter().any(is_alert)).map(|it| it.slice)
+}
+
+/// The first slice in which the leavers are a convoy.
+fn leavers_found(slices: &[SliceEvents]) -> Option<Slice> {
+    let leavers = Vec::from_iter((0..LEAVERS).map(|vehicle| format!("v{vehicle:03}")));
+    let mut roster = Roster::default();
+    let found = slices.iter().find(|slice| {
+        roster.apply(&slice.events);
+        roster.groups.values().any(|it| it.kind == Kind::Convoy && it.vehicles == leavers)
+    });
+    found.map(|it| it.slice)
+}
+
+/// The changes of a case's groups.
+fn changes(slices: &[SliceEvents]) -> impl Iterator<Item = &GroupChange> {
+    slices.iter().flat_map(|it| &it.events).filter_map(|event| match event {
+        Event::Group(event) => Some(&event.change),
+        _ => None,
+    })
+}
+
+/// Runs a trial on each seed. It says whether its case would fail without cuts, as many must.
+fn try_all(count: u64, trial: impl Fn(u64) -> Result<bool, String> + Sync + Send) {
+    let results: Vec<_> = seeds(count).into_par_iter().map(trial).collect();
+    let failures = Vec::from_iter(results.iter().filter_map(|it| it.as_ref().err()));
+    let telling = results.iter().filter(|it| **it == Ok(true)).count();
+    println!("{} cases: {telling} would fail without cuts", results.len());
+    assert!(failures.is_empty(), "{failures:#?}");
+    assert!(6 * telling >= results.len(), "only {telling} cases need a cut");
+}
+
+#[test]
+fn silence_makes_no_group_of_a_part_of_a_crowd() {
+    try_all(60, |seed| {
+        let case = Case::new(seed);
+        // Lanes that draw apart, or deep waves, do break a crowd up.
+        if first_alert(&case.heard().events_without_cuts()).is_some() {
+            return Ok(false);
+        }
+        let events = case.events();
+        if let Some(slice) = first_alert(&events).filter(|&slice| slice < case.earned_from()) {
+            return Err(format!("an alert after {} slices: {case:?}", slice - slice_of(0.0)));
+        }
+        let outage = case.outage.as_ref().unwrap();
+        let is_total = outage.share == 1.0 && !matches!(outage.victims, Victims::Tunnel);
+        if is_total && outage.span_s.end - outage.span_s.start > 240.0 {
+            let ends_as = |ending: Ending| {
+                changes(&events).any(|it| *it == GroupChange::Ended(ending.clone()))
+            };
+            if !ends_as(Ending::Silent) || ends_as(Ending::Dispersed) {
+                return Err(format!("it does not end as silent: {case:?}"));
+            }
+        }
+        Ok(first_alert(&case.events_without_cuts()).is_some())
+    });
+}
+
+#[test]
+fn silence_makes_no_second_convoy_of_a_part_of_one() {
+    try_all(60, |seed| {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut case = Case::new(seed);
+        case.crowd = Crowd {
+            size: rng.random_range(15..=50),
+            lanes: 1,
+            spacing_m: rng.random_range(20.0..45.0),
+            speed_mps: rng.random_range(8.0..25.0),
+            wave_m: 0.0,
+            ..case.crowd
+        };
+        // With too few heard, the convoy ends, and is rightly a new one when they are back.
+        let outage = case.outage.as_mut().unwrap();
+        outage.share = rng.random_range(0.05..0.5);
+        outage.victims = *[Victims::Scattered, Victims::Stretch].choose(rng).unwrap();
+        let pieces = |slices: &[SliceEvents]| {
+            let is_piece =
+                |it: &&_| matches!(it, GroupChange::Started { from, .. } if !from.is_empty());
+            let mut roster = Roster::default();
+            let most = slices.iter().map(|slice| {
+                roster.apply(&slice.events);
+                roster.groups.len()
+            });
+            most.max().unwrap_or(0).saturating_sub(1) + changes(slices).filter(is_piece).count()
+        };
+        if pieces(&case.heard().events_without_cuts()) > 0 {
+            return Ok(false);
+        }
+        if pieces(&case.events()) > 0 {
+            return Err(format!("{case:?}"));
+        }
+        Ok(pieces(&case.events_without_cuts()) > 0)
+    });
+}
+
+/// For each seed, by how many slices an outage delays five that leave at a time drawn from its span.
+fn delays(choose: impl Fn(&mut StdRng, Range<f64>) -> f64 + Sync) -> Vec<Slice> {
+    let delay = |seed| {
+        let case = Case::new(seed);
+        let outage = case.outage.as_ref().unwrap();
+        let last = (0..case.crowd.size).map(|it| outage.lag_s(&case.crowd, it)).fold(0.0, f64::max);
+        let span_s = outage.span_s.start..outage.span_s.end + last;
+        let leave_s = choose(&mut StdRng::seed_from_u64(seed), span_s);
+        let case = Case { leave_s: Some(leave_s), end_s: leave_s + 330.0, ..case };
+        let due = leavers_found(&case.heard().events_without_cuts());
+        let due = due.unwrap_or_else(|| panic!("they are no convoy: {case:?}"));
+        leavers_found(&case.events()).unwrap_or_else(|| panic!("they are hidden: {case:?}")) - due
+    };
+    let mut delays: Vec<_> = seeds(30).into_par_iter().map(delay).collect();
+    delays.sort_unstable();
+    println!("{delays:?}");
+    delays
+}
+
+#[test]
+fn five_that_leave_a_crowd_before_or_after_an_outage_are_reported_no_later_for_it() {
+    let delays = delays(|rng, span_s| match rng.random_bool(0.8) {
+        true => span_s.end + rng.random_range(30.0..240.0),
+        false => span_s.start - 70.0,
+    });
+    assert!(delays.iter().all(|&slices| slices <= 0), "{delays:?}");
+}
+
+/// Where all their neighbours are unheard, only time tells that they are on their own.
+#[test]
+fn five_that_leave_a_crowd_in_an_outage_are_reported_and_most_of_them_in_time() {
+    let delays = delays(|rng, span_s| rng.random_range(span_s.start - 30.0..span_s.end));
+    assert!(delays[delays.len() / 2] <= 0, "{delays:?}");
+    assert!(delays[delays.len() * 4 / 5] <= 3, "{delays:?}");
+}

@@ -1,0 +1,85 @@
+# Unheard is not gone
+
+**Problem.** A vehicle without a segment links nobody, and the rule did not ask why a link was missing. When a column of 130 fell silent, its trackers lost their segments over two slices.
+Each remnant had shared a cluster for 18 slices, and skipped confirmation, since its members were in a group. That gave 12 new groups and 13 alerts. A carrier that silenced half of a jam of 1,200 for four minutes gave 11.
+A study of field reports (by a model) found both. `verify` could not, since the reference had the same rule.
+
+**Choice.** From cluster version 5, a group that loses members to silence is recorded as a *cut*: who was in it, and where. For 18 minutes, a small set of those members is no group until the others show that it has left.
+[The definition](../docs/definition.md#unheard-is-not-gone) has the rule. A held set is treated like an unconfirmed one, so IDs, heirs and events are as they were.
+
+## Designs that were not built
+
+| design | why not |
+|---|---|
+| Reckon the unheard for longer, so that they go on linking | After a minute they could be anywhere in a stop-and-go jam. They would also link true convoys to crowds |
+| Ask only the labels of the last 18 slices, which shards have | The jam's members are unheard for 22 slices, and need 18 more to be in a set again |
+| Let the whole group linger while it is cut | Lingering ends after 26 slices. Five that drive out would take the crowd's ID, and free all its other pieces |
+| Publish the pieces as small crowds, so that the roster is the memory | A thinned jam's pieces dissolve and form anew from vehicles that are in no group. And the column must start none |
+| Hold every piece of a crowd for three minutes | Five that drive out would be three minutes late |
+
+## How options were measured
+
+`reference/tests/outages.rs` draws crowds of 60 to 480: parked, creeping, in stop-and-go waves, in lanes of different speeds, or at up to 25 m/s. Trackers report every 2 to 30 s, up to 44 s late.
+For 30 s to 14 minutes, 3 to 100% fall silent: scattered, in one stretch, or each in turn as in a tunnel, with or without a backlog. A case counts if the same traffic gives no small group when all are heard.
+The six SUMO files have 582 true moving groups. Both were looked at throughout, but for the seeds from 1,000 on.
+
+| step | false groups, of the cases in which 0.6.1 has one | SUMO's true groups lost |
+|---|---|---|
+| 1. Cut if a twentieth is unheard, or a piece needs it. A quarter of the neighbours unheard is doubt | 4 of 329, before tunnels were drawn | 0 |
+| 2. Doubt from an eighth. "Has driven off" goes by moving segments, not by distance | 7 of about 135, all in tunnels | not run |
+| 3. Also cut once a period if a member that is under way falls silent | 0 of 136 | **4** |
+| 4. Only those count as missing who fell silent with the cut. A slight cut, as of step 3, holds only sets that are back. An eighth | 1 of 168, and 2 second convoys of 162 | 1 |
+| 5. The same, with doubt from a sixth, or a quarter, or if all neighbours are unheard | not run | 0, 0 |
+| 6. No slight cuts apart; a sixth | not run | 3 |
+| 7. **No slight cuts apart; a quarter** | 0 of 254, and 0 of 236 | **0** |
+
+[The patch](experiments/cuts/slight-cuts.patch) has steps 4 to 6, in the reference.
+
+Wrong guesses on the way:
+
+- **That a vehicle which is unheard is missing.** In SUMO's gridlock, a hundredth of the trips end in each slice. Eight minutes after a cut, a third of its members were unheard for good, and held back every splinter.
+- **That a set which has moved 300 m has driven off.** A jam that creeps at 1.8 m/s is not "moving", and gets there in three minutes.
+- **That a piece is back in its group when its cluster is twice its size.** Two pieces that merge first are more than half of it.
+- **That losses come at once.** A tunnel takes under a twentieth in each slice. Those that came out first were in no cut, and were a convoy three minutes later.
+- **That the first round shows every set.** A parked core whose bearer has gone is all quiet. The comparison with the reference caught that.
+
+## Results on seeds 1,000 to 1,399
+
+| | 0.6.1 | now |
+|---|---|---|
+| crowds that give a false group or warning | 255 of 400 | 0 |
+| convoys of 15 to 50 that give a second one | 207 of 400 | 0 |
+
+What is heard of a crowd may be a group once it is under a quarter of it, and has been alone for three minutes. That is not counted as false.
+
+Five that drive out were all reported. Against the same traffic with no outage:
+
+| they leave | no later | within 30 s | within 90 s | the latest |
+|---|---|---|---|---|
+| before the outage, or after it | 399 | 400 | 400 | 10 s |
+| during it | 265 | 349 | 385 | 200 s |
+
+In an outage 0.6.1 reported them sooner, along with every other piece. The long delays are those of a moving crowd whose members are all unheard for hundreds of metres around: five that stay and five that turn off then send the same fixes, but for the road.
+
+On SUMO as it is, all 582 are found, none later, and convoys' IDs fall from 855 to 849. With [outages of 4 minutes in every 12](experiments/cuts/outages-in-sumo.py), some true groups are lost:
+
+| trackers out | found by 0.6.1 | of those, lost | later | false convoys |
+|---|---|---|---|---|
+| a fifth | 537 | 1 | 0 | 12, now 10 |
+| half | 473 | 2 | 2 | 13, now 11 |
+
+## Cost
+
+Without cuts a shard sends 4 more bytes to each reducer. `scan --timings` ran on one thread, in the dev profile, three times alternately, on a busy machine. The input was 700 s of 60,000 vehicles, with a jam of 3,000 and a hot spot of 4,000.
+
+| seconds, of about 7.5 | nominate | reduce | advance |
+|---|---|---|---|
+| no outage, before | 0.21 to 0.26 | 0.13 to 0.17 | 0.15 to 0.18 |
+| no outage, now; the events are the same | 0.20 to 0.27 | 0.14 to 0.18 | 0.14 to 0.18 |
+| 40% out for two minutes, before | 0.25 to 0.27 | 0.17 to 0.18 | 0.16 to 0.18 |
+| 40% out for two minutes, now | 0.35 to 0.38 | 0.57 to 0.62 | 0.25 to 0.27 |
+
+So an outage costs about 8% more while its cuts count. Their members are never quiet, and a cut is sent whole in each slice in which it has a small set. Each share in a cut takes 56 bytes.
+Left to try: send a cut's places once, and keep them on its reducer.
+
+`verify` needs 170 slices of warm-up to know every cut, and not 44. That is more than the shortest retention keeps, so it falls back to 44 and says so.
