@@ -18,6 +18,8 @@ use serde_json::{Value, json};
 use crate::routes::{EAST, HEADER, SOUTH, history, trip};
 use crate::support::{Running, Site, eventually, signal, status};
 
+/// The release that has this build's cluster version. The folder of any earlier one must rise to it.
+const RELEASE_OF_THIS_VERSION: &str = "0.7.0";
 /// A folder is tied to its advertised address. A lone node never calls it, so it need not be free.
 const FLAGS: &str = "--advertise 127.0.0.1:11999 --machine fixture --cores 1 --shards 2 \
                      --clock-speed 30 --log warn";
@@ -175,7 +177,7 @@ fn the_folder_of_every_release_opens_whole() {
         let charter = status(&ConnectArgs::of_urls([&node.url])).charter;
         let rise = charter.versions.last().unwrap().from_slice;
         let has_risen = rise > charter.first_slice + FOUNDING_SLICES;
-        assert_eq!(has_risen, !release.ends_with(env!("CARGO_PKG_VERSION")), "the version's rise");
+        assert_eq!(has_risen, !release.ends_with(RELEASE_OF_THIS_VERSION), "the version's rise");
         // Otherwise `settle` has checked its routes from the start.
         if has_risen {
             node.check_routes();
