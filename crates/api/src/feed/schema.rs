@@ -46,6 +46,8 @@ enum AlertType {
     GuardStarted,
     #[serde(rename = "guard.ended")]
     GuardEnded,
+    #[serde(rename = "alerts.reset")]
+    AlertsReset,
 }
 
 /// A part of a priority.
@@ -69,8 +71,9 @@ pub struct Alert {
     vehicles: Option<Vec<String>>,
     /// In an event of a single vehicle: that vehicle.
     vehicle: Option<String>,
-    lat: f64,
-    lon: f64,
+    /// Every event but `alerts.reset` has a place.
+    lat: Option<f64>,
+    lon: Option<f64>,
     /// Group events: the member count.
     size: Option<u32>,
     /// `group.started`: the groups that the members were in before.
@@ -105,6 +108,10 @@ pub struct Alert {
     motion: Option<Motion>,
     /// Triage's events: whether a mute covers the alert.
     muted: Option<bool>,
+    /// `alerts.reset`: the first slice whose events the cluster may have lost, if it has lost any.
+    lost_from: Option<i64>,
+    /// On a start that follows `alerts.reset`: the alert was open before, and still is.
+    restated: Option<bool>,
     /// For a tenant: how many members are not its own.
     strangers: Option<u32>,
     /// `SLICE.INDEX` names the event for good, and is the cursor that resumes after it.

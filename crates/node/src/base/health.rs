@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use convoy_core::Verdict;
+use convoy_core::{Millis, Verdict};
 use convoy_replica::{GroupId, REST_PERIOD};
 use convoy_service::{Health, LostFile};
 use parking_lot::Mutex;
@@ -51,6 +51,8 @@ pub struct Meters {
     pub calls: AtomicU64,
     /// 0 until it is known.
     pub published: AtomicI64,
+    /// The latest start of retention that an export has heard of, once some fixes have expired.
+    pub retained_from_ms: Mutex<Option<Millis>>,
     readings: Mutex<Readings>,
     pub(super) floor: Mutex<super::withdrawal::Floor>,
     /// How long the last wait for the disk took, and when the present one began.

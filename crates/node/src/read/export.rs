@@ -269,9 +269,14 @@ pub async fn stream_rows(
         // Files that have expired may go at any moment. The rest is kept for this export.
         if !status.retains(kept.start) {
             kept.start = status.charter.settings.start_of(status.fixes_retained_from);
+            let mut heard_ms = node.meters.retained_from_ms.lock();
+            *heard_ms = heard_ms.max(Some(kept.start));
         }
         let read = kept.start.max(window.start)..window.end;
         require_none_lost(&node, &status, &read, vehicle.as_ref(), kind).await?;
+    } else if let Some(heard_ms) = *node.meters.retained_from_ms.lock() {
+        // The late fixes of the same export were held only against the timely ones from there on.
+        kept.start = kept.start.max(heard_ms);
     }
     // Late fixes are held against the timely ones of every shard, so those are kept too.
     let leased = shards_to_read(&node.view()?.topology.shard_maps, vehicle.as_ref(), Kind::Fixes);

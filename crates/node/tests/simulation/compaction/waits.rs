@@ -144,6 +144,31 @@ fn retention_waits_for_an_export_that_is_under_way_and_no_longer() {
     });
 }
 
+/// An export with late fixes opens two streams, and has repeats twice if the second begins earlier.
+#[test]
+fn an_export_that_cannot_ask_the_coordinator_begins_no_earlier_than_the_one_before() {
+    run_all(0..2, async |seed| {
+        let (cluster, clients, _) = found(seed, 3).await;
+        sleep(seconds(100.0)).await;
+        clients.stop().await;
+        let own = (cluster.coordinator().unwrap() + 1) % 3;
+        let node = cluster.node(own).unwrap();
+        let mut keeps_expired_files = node.export(0, TIME_END_MS).await.unwrap();
+        keeps_expired_files.next().await;
+        node.order(Order::RetainFixes { seconds: 600 }).await.unwrap();
+        sleep(seconds(250.0)).await;
+        assert_eq!(rows(node.export(0, TIME_END_MS).await.unwrap()).await.unwrap(), []);
+        let address = |at: usize| &cluster.servers[at].address;
+        (0..3).filter(|at| *at != own).for_each(|at| cluster.net.cut(address(own), address(at)));
+        let mend = async {
+            sleep(seconds(1.5)).await;
+            cluster.net.heal();
+        };
+        let (unadvised, ()) = tokio::join!(node.export(0, TIME_END_MS), mend);
+        assert_eq!(rows(unadvised.unwrap()).await.unwrap().len(), 0);
+    });
+}
+
 /// With an odd seed, the exporter is cut off for the order.
 #[test]
 fn an_export_that_is_under_way_gives_no_fix_once_its_erasure_is_answered() {
