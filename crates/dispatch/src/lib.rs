@@ -238,6 +238,16 @@ impl Dispatch {
         tokio::join!(board::follow(self.clone()), self.coordinate());
     }
 
+    /// Those of the coordinator's duties that need the whole past of the rules. It never returns.
+    async fn judge(self: &Arc<Self>) {
+        rules::legacy::convert(self).await;
+        tokio::join!(
+            triage::run(self),
+            rules::old_plans::settle_all(self),
+            rules::room::sweep_for_ever(self),
+        );
+    }
+
     /// Does the coordinator's duties, whenever this node is that.
     async fn coordinate(self: &Arc<Self>) {
         let until = |is_wanted| self.service.until_coordinator(is_wanted);
@@ -247,10 +257,8 @@ impl Dispatch {
                 () = until(false) => {}
                 () = webhooks::run_endpoints(self) => {}
                 () = alarms::run(self) => {}
-                () = triage::run(self) => {}
-                () = rules::old_plans::settle_all(self) => {}
+                () = self.judge() => {}
                 () = console::writes::sweep_for_ever(&*self.service) => {}
-                () = tags::former::sweep_for_ever(&*self.service) => {}
                 () = actions::pins::sweep_for_ever(&*self.service) => {}
             }
         }

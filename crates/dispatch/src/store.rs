@@ -86,9 +86,19 @@ pub async fn all<T: DeserializeOwned>(
 
 /// The values of all records under a prefix as they are stored, by their whole keys.
 pub async fn raw(service: &dyn Service, prefix: &str) -> Result<Vec<(String, bytes::Bytes)>> {
+    raw_after(service, prefix, None).await
+}
+
+/// The same of those whose keys sort after one.
+pub async fn raw_after(
+    service: &dyn Service,
+    prefix: &str,
+    after: Option<&str>,
+) -> Result<Vec<(String, bytes::Bytes)>> {
     let mut found = Vec::<(String, _)>::new();
     loop {
-        let page = service.records(prefix, found.last().map(|it| &*it.0), PAGE_RECORDS).await?;
+        let after = found.last().map(|it| &*it.0).or(after);
+        let page = service.records(prefix, after, PAGE_RECORDS).await?;
         let is_last = page.len() < PAGE_RECORDS;
         found.extend(page.into_iter().map(|it| (it.key, it.value)));
         if is_last {
@@ -118,8 +128,8 @@ where
 {
     let attempt = || async {
         let (changes, was, outcome) = plan().await?;
-        let logged = logged.clone().replacing(was);
-        let changes = crate::triage::pins::with_pins(service, changes).await?;
+        // After the read, so that of two changes to one thing the later has the later stamp.
+        let logged = Change { at_ms: service.stamp_ms().await?, ..logged.clone().replacing(was) };
         Ok(service.append(writes::bind(changes)?, logged.append()).await.map(|()| outcome))
     };
     retry(attempt).await

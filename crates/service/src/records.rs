@@ -56,7 +56,7 @@ impl<'a> PastKey<'a> {
 
 impl fmt::Display for PastKey<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}{:020}/{}/{}", Self::PREFIX, self.version, self.until_ms, self.of)
+        write!(f, "{}{:020}/{:015}/{}", Self::PREFIX, self.version, self.until_ms, self.of)
     }
 }
 

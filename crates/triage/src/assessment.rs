@@ -186,17 +186,19 @@ pub struct Ruling {
 impl Ruling {
     /// For an open alert.
     pub fn new(rules: &dyn Rules, life: &Life, time_ms: Millis) -> Self {
-        let words = Vec::from_iter(life.vehicles.iter().map(|member| rules.words(member)));
+        let then = rules.at(time_ms);
+        let tags = Vec::from_iter(life.vehicles.iter().map(|member| then.tags(member)));
         let [owners, cargoes] = [0, 1].map(|which| {
-            let all = BTreeSet::from_iter(words.iter().map(|it| it[which]));
+            let all = BTreeSet::from_iter(tags.iter().map(|it| [it.owner, it.cargo][which]));
             all.into_iter().filter(|it| !it.is_empty()).take(NAMES_MAX).map(String::from).collect()
         });
+        let zones = then.zones_of(life.place);
         Self {
             muted: life.is_in_muted_zone(rules, time_ms) || life.has_muted_members(rules, time_ms),
             out_of_zones: life.zone_anchor().is_none(),
             closed: false,
-            zones: rules.zones_of(life.place, time_ms).into_iter().take(NAMES_MAX).collect(),
-            watched: life.vehicles.iter().any(|it| rules.is_watched(it)),
+            zones: zones.iter().take(NAMES_MAX).map(|it| then.zone_name(it).into()).collect(),
+            watched: tags.iter().any(|it| it.watched),
             owners,
             cargoes,
         }

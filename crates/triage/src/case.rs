@@ -14,8 +14,8 @@ use crate::priority::{self, Signs, Such};
 use crate::standing::CROWD_KMH_MIN;
 use crate::state::State;
 use crate::{
-    Assessment, Concern, Entry, IncidentId, IncidentKind, Intake, Life, Motion, Reason, Ruling,
-    Silence, SilenceEnd, Subject, is_end, motion, slices,
+    Assessment, Concern, Entry, IncidentId, IncidentKind, Intake, Life, Motion, Reason, Rule,
+    Ruling, Silence, SilenceEnd, Subject, is_end, motion, slices,
 };
 
 /// An open alert is assessed anew at least this often, so a new board soon finds it.
@@ -267,6 +267,23 @@ impl Case {
         }
     }
 
+    /// If this slice raises it for a breach or a silence, the instant whose tags and zones it carries.
+    /// The guard may have ended by the close, and the alert must still reach those who asked for it.
+    pub fn breach_ms(&self, round: &Round) -> Option<Millis> {
+        let Assessment { incident, silence, .. } = &self.assessment;
+        let silence = silence.filter(|_| self.alert.last.is_none())?;
+        let from_ms = match incident.subject.rule() {
+            Some(Rule::Alarm) => return None,
+            Some(Rule::Corridor | Rule::Exit | Rule::Entry | Rule::Leap) => silence.last_fix_ms,
+            // These have only now lasted long enough.
+            _ => round.settings.start_of(round.slice),
+        };
+        let ruled_ms = round.ruled_ms();
+        round
+            .orders(&incident.vehicle)
+            .first_guarded_ms(&(from_ms.max(ruled_ms.start)..ruled_ms.end))
+    }
+
     /// `episodes` has how many open route and pace alerts each vehicle has.
     fn rank(&mut self, round: &Round, episodes: &BTreeMap<Vehicle, u8>) {
         let (life, is_closed) = (&self.alert.life, self.is_closed(round));
@@ -280,9 +297,10 @@ impl Case {
             .is_none_or(|last| last.reasons.iter().any(|it| it.0 == Reason::Refused));
         let is_refused =
             life.kind == IncidentKind::Silent && was_refused && round.intake == Intake::Refusing;
+        let ranked_ms = self.breach_ms(round).unwrap_or(time_ms);
         let signs = Signs {
             members: &life.vehicles,
-            zones: &round.rules.zones_of(*place, time_ms),
+            zones: &round.rules.at(ranked_ms).zones_of(*place),
             silent: self.silent(round),
             on_trip_alert: Such::of(life.vehicles.iter().filter(has_other)),
             age_ms: (!is_closed).then_some(age_ms),
@@ -296,10 +314,13 @@ impl Case {
                 .or(is_refused.then_some(Reason::Refused)),
         };
         if !self.alert.is_gap {
-            self.assessment.reasons = priority::reasons(signs, &*round.rules);
+            self.assessment.reasons = priority::reasons(signs, round.rules.at(ranked_ms));
         }
         self.assessment.reasons.extend(self.is_suspect.then_some((Reason::Suspect, 0)));
-        let ruling = Ruling::new(&*round.rules, life, time_ms);
+        let mut ruling = Ruling::new(&*round.rules, life, time_ms);
+        if ranked_ms != time_ms {
+            ruling = Ruling { muted: ruling.muted, ..Ruling::new(&*round.rules, life, ranked_ms) };
+        }
         let muted = match &self.presses {
             Some(presses) => presses.is_muted(&*round.rules, &life.vehicles[0], time_ms),
             None => ruling.muted,

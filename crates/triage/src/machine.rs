@@ -1,6 +1,7 @@
 //! The steps of one slice: its events, a few questions, and the entries that follow.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use convoy_core::evidence::{Ask, Evidence, Tracks};
@@ -17,10 +18,10 @@ use crate::look::{self, Look};
 use crate::places::day_of;
 use crate::silence::{Hearing, OPEN_MS_MAX};
 use crate::standing::{SETTLED_MS, Stand};
-use crate::state::{Changes, Seed, State, walk};
+use crate::state::{Changes, Seed, State};
 use crate::{
-    Assessment, Entry, IncidentId, IncidentKind, Intake, Life, Rules, Subject, Visit,
-    change_members, is_end,
+    Assessment, At, Entry, IN_DOUBT_MS, IncidentId, IncidentKind, Intake, Life, Orders, Rules,
+    Subject, Visit, change_members, is_end,
 };
 
 /// How far before a slice's end its evidence begins. The shards have that in memory for three more slices.
@@ -39,7 +40,7 @@ pub struct Input<'a> {
     pub events: &'a [Event],
     /// Those in force in the slice.
     pub settings: Settings,
-    /// Those in force at its close.
+    /// With every change up to its close.
     pub rules: Arc<dyn Rules>,
     pub intake: Intake,
 }
@@ -124,7 +125,21 @@ impl Round {
     }
 
     pub fn has_watched(&self, vehicles: &[Vehicle]) -> bool {
-        vehicles.iter().any(|it| self.rules.is_watched(it))
+        vehicles.iter().any(|it| self.at_close().tags(it).watched)
+    }
+
+    pub fn at_close(&self) -> At<'_> {
+        self.rules.at(self.settings.close_of(self.slice))
+    }
+
+    /// The time whose rules bear on it: from the oldest fix that may still be in doubt through its close.
+    pub fn ruled_ms(&self) -> Range<Millis> {
+        self.settings.start_of(self.slice) - IN_DOUBT_MS..self.settings.close_of(self.slice) + 1
+    }
+
+    /// A vehicle's plans and watches of that time.
+    pub fn orders(&self, vehicle: &str) -> Orders {
+        self.rules.orders(vehicle, self.ruled_ms())
     }
 
     fn ask(&self) -> Ask {
@@ -293,18 +308,9 @@ impl Machine {
     pub fn take(self, Input { events, settings, rules, intake }: Input) -> Turn {
         let Self { mut state, roster } = self;
         state.head.slice += 1;
-        let (slice, mut watched) = (state.head.slice, rules.watched());
-        watched.sort();
-        let plans = state.follow_tags(&settings, &*rules);
-        let mut patrol = Patrol::new(&settings, slice, plans, &watched);
-        let unwatched = state.follow_watches(&settings, &watched);
-        patrol.leaving =
-            unwatched.iter().filter(|it| !patrol.vehicles.contains_key(*it)).cloned().collect();
-        let (mut plans, leaving) = (walk(&patrol.vehicles), &patrol.leaving);
-        let released =
-            state.guards.keys().filter(move |it| plans(it).is_none() && !leaving.contains(*it));
-        patrol.released = released.cloned().collect();
-        let mut round = Round { patrol, roster, ..Round::new(slice, settings, rules, intake) };
+        let slice = state.head.slice;
+        let mut round = Round { roster, ..Round::new(slice, settings, rules, intake) };
+        state.muster(&mut round);
         if day_of(round.end_ms()) != day_of(settings.start_of(slice)) {
             state.places.forget(round.end_ms());
             state.calls.expire(round.end_ms());
@@ -318,7 +324,7 @@ impl Machine {
         vehicles.extend(state.callers_due(slice).chain(state.followers()));
         vehicles.extend(stands.iter().flat_map(|it| &it.1).cloned());
         vehicles.extend(round.partings.iter().flat_map(|it| &round.group(&it.0).vehicles).cloned());
-        vehicles.extend(round.patrol.vehicles.keys().chain(&round.patrol.released).cloned());
+        vehicles.extend(round.patrol.vehicles.iter().chain(&round.patrol.released).cloned());
         vehicles.extend(round.patrol.leaving.iter().cloned());
         ask.vehicles = vehicles.into_iter().collect();
         ask.with_refused = intake == Intake::Refusing;

@@ -10,7 +10,7 @@ use convoy_core::{Millis, Vehicle};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Rules;
+use crate::At;
 use crate::ledger::Presses;
 
 /// Time together earns all its points after this long.
@@ -141,7 +141,7 @@ impl fmt::Display for Reason {
 /// What is known of an alert.
 pub struct Signs<'a> {
     pub members: &'a [Vehicle],
-    /// Those that hold its place.
+    /// The IDs of those that hold its place.
     pub zones: &'a [String],
     pub silent: Option<Such>,
     pub on_trip_alert: Option<Such>,
@@ -156,15 +156,16 @@ pub struct Signs<'a> {
 }
 
 /// The reasons that earn points, the weightiest first.
-pub fn reasons(signs: Signs, rules: &dyn Rules) -> Vec<(Reason, u32)> {
+pub fn reasons(signs: Signs, rules: At) -> Vec<(Reason, u32)> {
     let weights = rules.weights();
-    let watched = Such::of(signs.members.iter().filter(|member| rules.is_watched(member)));
+    let watched = Such::of(signs.members.iter().filter(|member| rules.tags(member).watched));
     let owners = rules.count_owners(signs.members) as u32;
     let minutes = (signs.together_ms / 60_000) as u32;
     let for_time =
         weights.time_together * minutes.min(TOGETHER_MINUTES_FULL) / TOGETHER_MINUTES_FULL;
     let is_empty = signs.others_near.is_some_and(|others| others <= EMPTY_ROAD_OTHERS_MAX);
-    let zone = signs.zones.iter().find(|it| weights.risk_zones.contains(*it)).cloned();
+    let zone = signs.zones.iter().find(|it| weights.risk_zones.contains(*it));
+    let zone = zone.map(|it| rules.zone_name(it).to_owned());
     let is_new = watched.is_some()
         && signs.excuse.is_none()
         && signs.age_ms.is_some_and(|age_ms| age_ms < NEW_MS);

@@ -213,7 +213,7 @@ impl State {
         let open = self.alerts.keys().filter(|id| id.subject == Subject::Silent);
         let open = BTreeSet::from_iter(open.map(|id| &id.vehicle));
         let guarded =
-            BTreeSet::from_iter(round.patrol.vehicles.keys().chain(&round.patrol.leaving));
+            BTreeSet::from_iter(round.patrol.vehicles.iter().chain(&round.patrol.leaving));
         self.watches.retain(|vehicle, _| guarded.contains(vehicle));
         let (mut known, mut tracks) = (walk(&self.watches), walk(&evidence.tracks));
         let (mut changed, mut pulses) = (Vec::new(), Vec::new());
@@ -292,7 +292,7 @@ impl State {
     fn end_silence(&self, round: &mut Round, id: &IncidentId) {
         let Some(last) = &self.alerts[id].last else { return };
         let Some(silence) = last.silence else { return };
-        let is_guarded = round.patrol.vehicles.contains_key(&id.vehicle);
+        let is_guarded = round.patrol.vehicles.contains(&id.vehicle);
         let was_watched = last.reasons.iter().any(|it| matches!(it.0, Reason::Watched(_)));
         let watch = self.watches.get(&id.vehicle).filter(|it| tells(it.track()));
         let track = watch.into_iter().flat_map(Watch::track);
@@ -331,9 +331,11 @@ impl State {
 
     /// Raises the silences that have come to be longer than a track can bridge.
     pub fn raise_silences(&mut self, round: &mut Round, with_speeds: &Tracks) {
+        let within_ms = round.settings.start_of(round.slice)..round.end_ms();
         let due = self.watches.iter().filter(|(vehicle, watch)| {
             let is_back = round.hearing.returns.contains_key(*vehicle);
             watch.is_due(round)
+                && round.orders(vehicle).first_guarded_ms(&within_ms).is_some()
                 && !round.hearing.undecided.contains(*vehicle)
                 && !(is_back && self.excuses(&round.settings, watch))
         });
@@ -373,7 +375,8 @@ impl State {
         case.assessment.motion = motion(&leg, std::slice::from_ref(vehicle), last.time_ms);
         case.may_be_parked = !watch.was_driving();
         // It stands in for `dark`, which has a breach's points. A watch has enough of its own.
-        if watch.was_driving() && !round.rules.is_watched(vehicle) {
+        let ranked_ms = case.breach_ms(round).unwrap_or(round.end_ms());
+        if watch.was_driving() && !round.rules.at(ranked_ms).tags(vehicle).watched {
             case.alert.breach = Some("it went silent while it moved".into());
         }
         if let Some(&Some(back)) = round.hearing.returns.get(vehicle) {

@@ -13,8 +13,6 @@ use crate::case::Alert;
 use crate::guard::Guard;
 use crate::guard::calls::{Calls, Standing};
 use crate::guard::stored::{FirstGuard, SecondGuard};
-use crate::guard::tenures::Tenure;
-use crate::guard::watch_spans::WatchSpan;
 use crate::ledger::legacy::AlarmLog;
 use crate::places::{Square, Usage};
 use crate::silence::Watch;
@@ -133,15 +131,11 @@ pub struct State {
     pub former_tenants: Table<GroupId, BTreeSet<String>>,
     /// The last slice that release 0.6.0 took.
     pub former_slice: Option<Slice>,
-    pub tenures: Table<Vehicle, Vec<Tenure>>,
-    /// The tags that plans named in the last slice.
-    pub planned_tags: Table<String, ()>,
-    pub watch_spans: Table<Vehicle, WatchSpan>,
-    /// Whether those have been noted in an earlier slice.
-    pub knows_watches: bool,
     /// Those of the last slice. They are not saved.
     pub visits: Vec<Visit>,
 }
+
+type OldSpan = [Option<Millis>; 2];
 
 /// The whole state, or what has changed in it since it was last saved.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -160,11 +154,12 @@ pub struct Changes {
     /// Only release 0.6.1 saved any.
     second_guards: Rows<Vehicle, SecondGuard>,
     former_tenants: Rows<GroupId, BTreeSet<String>>,
-    tenures: Rows<Vehicle, Vec<Tenure>>,
+    /// Only release 0.6.1 saved these two, and `watch_spans`. The rules now have their own past.
+    tenures: Rows<Vehicle, Vec<(String, OldSpan)>>,
     planned_tags: Rows<String, ()>,
     /// Release 0.6.0 saved none, so its own is the head's.
     former_slice: Option<Option<Slice>>,
-    watch_spans: Option<Rows<Vehicle, WatchSpan>>,
+    watch_spans: Option<Rows<Vehicle, (OldSpan, bool)>>,
     guards: Rows<Vehicle, Guard>,
 }
 
@@ -173,11 +168,11 @@ impl State {
         Changes {
             head: self.head.clone(),
             former_slice: Some(self.former_slice),
-            watch_spans: self.knows_watches.then(|| self.watch_spans.save(is_whole)),
+            watch_spans: None,
             alerts: self.alerts.save(is_whole),
             former_tenants: self.former_tenants.save(is_whole),
-            tenures: self.tenures.save(is_whole),
-            planned_tags: self.planned_tags.save(is_whole),
+            tenures: Vec::new(),
+            planned_tags: Vec::new(),
             stands: self.stands.save(is_whole),
             watches: self.watches.save(is_whole),
             first_guards: Vec::new(),
@@ -205,18 +200,14 @@ impl State {
             second_guards,
             former_tenants,
             former_slice,
-            tenures,
-            planned_tags,
-            watch_spans,
+            tenures: _,
+            planned_tags: _,
+            watch_spans: _,
         } = changes;
-        self.knows_watches = watch_spans.is_some();
-        self.watch_spans.load(watch_spans.unwrap_or_default());
         self.former_slice = former_slice.unwrap_or(Some(head.slice));
         self.head = head;
         self.alerts.load(alerts);
         self.former_tenants.load(former_tenants);
-        self.tenures.load(tenures);
-        self.planned_tags.load(planned_tags);
         self.stands.load(stands);
         self.watches.load(watches);
         self.guards

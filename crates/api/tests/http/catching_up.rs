@@ -670,7 +670,6 @@ async fn a_slice_is_judged_by_the_tags_and_weights_of_then_however_late_triage_i
     pager.catch_up().await;
     let expected = ["group.started first0", "group.started going0", "group.ended going0"];
     assert_eq!(pager.heard(), expected);
-    assert!(node.fake.script.lock().records.keys().all(|key| !key.starts_with("triage-pin/")));
 }
 
 #[tokio::test]

@@ -80,7 +80,7 @@ async fn a_small_edit_of_many_tags_stores_little() {
     };
     for (edition, fails_over) in [(1, false), (2, true)] {
         if fails_over {
-            // Triage falls behind, so the tags are pinned too.
+            // Triage falls behind, and its successor enters the edit.
             node.depose().await;
             node.close(Vec::new()).await;
         }

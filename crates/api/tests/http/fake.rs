@@ -318,6 +318,17 @@ impl Service for Fake {
         })
     }
 
+    fn alarm_shards(&self) -> usize {
+        1
+    }
+
+    async fn alarm_rows(&self, query: AlarmQuery) -> Result<AlarmRows> {
+        if query.wanted == WantedAlarms::Sealed {
+            self.published.subscribe().wait_for(|slice| *slice > query.after).await.ok();
+        }
+        Ok(AlarmRows { rows: Vec::new(), through: *self.published.borrow() })
+    }
+
     async fn published(&self) -> Result<Slice> {
         Ok(*self.published.borrow())
     }
@@ -412,7 +423,8 @@ impl Service for Fake {
             self.stall(&change.key).await;
         }
         let published_ms = Settings::default().close_of(*self.published.borrow());
-        let stamp_ms = self.stamp_ms().await?.max(published_ms + 1);
+        // A node logs no stamp from clocks that it doubts.
+        let stamp_ms = self.now_ms().max(published_ms + 1);
         let Script { records, records_version: version, .. } = &mut *self.script.lock();
         let version_of = |key| records.get(key).map_or(0, |record| record.version);
         if changes.iter().any(|it| it.if_version.is_some_and(|asked| asked != version_of(&it.key)))

@@ -665,10 +665,8 @@ async fn the_log_tells_whose_a_plan_without_an_author_is() {
     for plan in
         node.fake.script.lock().records.values_mut().filter(|it| it.key.starts_with("plan/"))
     {
-        // Release 0.6.0 lacked the last four fields. The last is the time of a replacement.
-        let replaced_ms = plan.key.ends_with("edited").then_some(crate::fake::NOW_MS);
-        plan.value
-            .truncate(plan.value.len() - 3 - postcard::to_stdvec(&replaced_ms).unwrap().len());
+        // Release 0.6.0 lacked the last field.
+        plan.value.truncate(plan.value.len() - 1);
     }
     let delete = |node: &Node, name| {
         status(node.request(Method::DELETE, &format!("/v1/plans/{name}")).bearer_auth(&bee))

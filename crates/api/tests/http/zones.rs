@@ -40,7 +40,7 @@ impl Node {
 async fn of_two_imports_of_one_name_only_one_succeeds() {
     let node = Node::open().await;
     json(node.get("/v1/zones"), 200).await;
-    node.fake.script.lock().stalled = Some("zone/depot");
+    node.fake.script.lock().stalled = Some("keep/zone/");
     let import =
         |it| status(node.post("/v1/zones?name=depot", "application/json", square(it).to_string()));
     let release = async {

@@ -166,7 +166,8 @@ impl Keeper<'_> {
             if others.is_empty() {
                 continue;
             }
-            let (rules, now_ms) = (self.rules().await, self.service.now_ms());
+            let rules = self.rules().await;
+            let now_ms = rules.present_ms(self.service.now_ms());
             for (vehicle, alarms) in others {
                 let row = AlarmRow::new(Fix::unplaced(Some(now_ms), alarms), now_ms);
                 let heeded = heeded(&self.settings, &*rules, &vehicle, &row);
@@ -360,7 +361,7 @@ impl Keeper<'_> {
         let open = self.vehicles(|it| it.open().is_some_and(|it| has_changed || is_muted(it)));
         for step in open.chunks(STEP) {
             let review = |book: &mut Book| {
-                let now_ms = self.service.now_ms();
+                let now_ms = rules.present_ms(self.service.now_ms());
                 for vehicle in step {
                     book.amend(rules, vehicle, |it, terms| it.review(terms, now_ms));
                 }

@@ -22,7 +22,8 @@ impl Judge<'_> {
         // What closed under a mute does not come back when the mute ends.
         let closed = incident.closes(self.settings).filter(|it| *it <= self.published);
         incident.closed_muted = closed.is_some_and(|closed| self.was_muted(incident, closed));
-        let muted = incident.closed_muted || incident.is_muted_by(self.rules, self.now_ms);
+        let muted = incident.closed_muted
+            || incident.is_muted_by(self.rules, self.rules.present_ms(self.now_ms));
         if incident.muted && !muted {
             incident.surfaced = self.published;
         }

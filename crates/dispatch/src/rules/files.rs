@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use super::plans::{Assignment, Assignments, PlanList};
+use super::assignments::Assignments;
+use super::plans::{Assignment, PlanList};
 use super::{Rules, import, zones};
 use crate::tags::Tags;
 
@@ -45,7 +46,8 @@ impl RuleFiles {
             }
             Ok((name, plan))
         };
-        self.0.plans = Assignments::new(plans.into_iter().map(read).collect::<Result<_, _>>()?);
+        self.0.plans =
+            Assignments::unchanging(plans.into_iter().map(read).collect::<Result<Vec<_>, _>>()?);
         Ok(())
     }
 

@@ -161,12 +161,11 @@ pub async fn post(
         let why = format!("These zones exist already: {names}; replace=true replaces them");
         Err(ZonesTaken { cause: ApiError::new(StatusCode::PRECONDITION_FAILED, why).into(), taken })
     };
-    let now_ms = service.stamp_ms().await?;
-    let logged = Change::new(caller.name, now_ms, "zones.imported", "")
+    let logged = Change::new(caller.name, 0, "zones.imported", "")
         .with(Change::list(shapes.keys().cloned()));
     let plan = |rules: &Rules| {
         check(rules).map_err(|it| ServiceError::Rejected(it.cause.error))?;
-        zones::save(rules, &shapes, now_ms)
+        zones::save(rules, &shapes)
     };
     let was = |rules: &Rules| zones::outlines(rules, shapes.keys());
     let outcome = super::change(&dispatch, logged, was, plan).await;

@@ -1,99 +1,74 @@
-//! Zones, mutes, tags and weights, and the question that they answer: is this incident muted?
+//! Zones, plans, mutes, tags and weights: as they are today, and as they were at any instant.
 //!
 //! Every change also swaps one head record. Its version tells a node whether its copy is current,
-//! and makes limits and references hold under concurrent changes.
+//! and makes limits and references hold under concurrent changes. What is stored names a zone by its
+//! ID, and the requests' handlers translate.
 
+pub mod assignments;
 pub mod files;
-mod former;
 pub mod import;
+pub mod legacy;
+#[cfg(test)]
+mod model_tests;
 pub mod mutes;
+mod muting;
 pub mod old_plans;
+mod outlines;
+pub mod past;
 mod plan_form;
 pub mod plans;
 mod records;
 #[cfg(test)]
 mod redrawing_tests;
-mod replaced_plans;
+#[cfg(test)]
+mod replanning_tests;
+pub mod room;
 pub mod shape;
 mod tenant_plans;
 pub mod zones;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use convoy_api::{Change, Lane};
 use convoy_core::{Alarms, Millis, Point, Vehicle};
-use convoy_service::{Phrase, RecordChange, Result, Service, ServiceError};
-use rstar::RTree;
-use rstar::primitives::{GeomWithData, Rectangle};
+use convoy_service::{Phrase, RecordChange, Result, Service};
+use convoy_triage::{At, Orders, Weights};
 
-use self::former::Former;
+use self::assignments::Assignments;
 use self::mutes::Mute;
-use self::records::{PREFIXES, Records};
+use self::muting::Muting;
+use self::outlines::Outlines;
+use self::past::{Past, SWEPT_KEY};
+use self::records::{PREFIXES, Records, Rule, keeping_the_past, unreadable};
 use self::shape::Shape;
-use crate::tags::former::Past;
-use crate::tags::{Tag, Tags};
+use self::zones::Zone;
+use crate::tags::Tags;
 use crate::{Dispatch, board, store, webhooks};
-use convoy_triage::Weights;
 
 pub const HEAD_KEY: &str = "rules";
 
-/// When one zone or vehicle is muted.
-#[derive(Clone, Default)]
-struct Spans(Vec<Range<Millis>>);
-
-impl Spans {
-    fn cover(&self, time_ms: Millis) -> bool {
-        self.0.iter().any(|span| span.contains(&time_ms))
-    }
-}
-
-#[derive(Clone)]
-pub struct Zone {
-    pub name: String,
-    pub shape: Shape,
-    muted: Spans,
-    /// Its former outlines by their places in the list, oldest first.
-    former: Vec<usize>,
-}
-
+/// The public fields are today's.
 #[derive(Clone, Default)]
 pub struct Rules {
     pub version: u64,
     /// By name.
-    pub zones: Vec<Zone>,
+    pub zones: Vec<Arc<Zone>>,
     pub mutes: Vec<Mute>,
     pub weights: Weights,
-    pub plans: Arc<plans::Assignments>,
+    pub plans: Arc<Assignments>,
     /// They have a head record and a version of their own.
     pub tags: Arc<Tags>,
     /// Each zone that a webhook filters by, and that webhook.
     webhook_zones: BTreeMap<String, String>,
-    bounds: Bounds,
-    /// Oldest first.
-    former: Vec<Former>,
-    former_bounds: Bounds,
-    /// The places in that list of each zone that has been deleted.
-    deleted_zones: HashMap<String, Vec<usize>>,
-    muted_vehicles: HashMap<Vehicle, Spans>,
-    muted_tags: Vec<(Tag, Range<Millis>)>,
-    /// The places in `mutes` of those that name alarms, with the alarms.
-    muted_alarms: Vec<(usize, Alarms)>,
     /// What all but the tags were read from.
     records: Arc<Records>,
-}
-
-/// Finds shapes by their place in a list.
-type Bounds = RTree<GeomWithData<Rectangle<[f64; 2]>, usize>>;
-
-fn bounds_of<'a>(shapes: impl Iterator<Item = &'a Shape>) -> Bounds {
-    let boxes = shapes.enumerate().map(|(index, shape)| {
-        let [low, high] = shape.bounds.map(planar);
-        GeomWithData::new(Rectangle::from_corners(low, high), index)
-    });
-    RTree::bulk_load(boxes.collect())
+    pub past: Arc<Past>,
+    outlines: Arc<Outlines>,
+    muting: Arc<Muting>,
+    /// Each until when, oldest first.
+    former_weights: Vec<(Millis, Arc<Weights>)>,
 }
 
 /// Reads the names of alarms in a plan or a mute.
@@ -107,63 +82,30 @@ fn alarms_named(names: &[String]) -> std::result::Result<Alarms, String> {
     })
 }
 
-fn planar(point: Point) -> [f64; 2] {
-    [point.lon(), point.lat()]
-}
-
 impl Rules {
+    /// Zones and mutes that have never been changed. A zone's name is its ID.
     pub fn new(version: u64, shapes: BTreeMap<String, Shape>, mutes: Vec<Mute>) -> Self {
-        let mut muted_zones = HashMap::<&str, Spans>::new();
-        let mut muted_vehicles = HashMap::<Vehicle, Spans>::new();
-        let mut muted_tags = Vec::new();
-        for mute in &mutes {
-            let span = mute.from.as_millisecond()..mute.until.as_millisecond();
-            muted_tags.extend(mute.tag.clone().map(|tag| (tag, span.clone())));
-            if let Some(zone) = &mute.zone {
-                muted_zones.entry(zone).or_default().0.push(span.clone());
-            }
-            for vehicle in &mute.vehicles {
-                muted_vehicles.entry(vehicle.clone()).or_default().0.push(span.clone());
-            }
-        }
-        let zone = |(name, shape): (String, Shape)| {
-            let muted = muted_zones.remove(name.as_str()).unwrap_or_default();
-            Zone { name, shape, muted, former: Vec::new() }
-        };
-        let zones: Vec<Zone> = shapes.into_iter().map(zone).collect();
-        let bounds = bounds_of(zones.iter().map(|zone| &zone.shape));
-        let named =
-            mutes.iter().map(|it| Alarms::parse(it.alarms.join(",").as_bytes())).enumerate();
-        let muted_alarms = named.filter(|it| !it.1.is_empty()).collect();
-        Self {
-            version,
-            zones,
-            mutes,
-            bounds,
-            muted_vehicles,
-            muted_tags,
-            muted_alarms,
-            ..Self::default()
-        }
+        let zones = shapes.into_iter().map(|(name, shape)| {
+            Rule::Zone(name.clone(), Some(Arc::new(Zone { id: name.clone(), name, shape })))
+        });
+        let mutes = (0..).zip(mutes).map(|(n, it)| Rule::Mute(format!("{n:09}"), Some(it.into())));
+        Self::from_rules(version, zones.chain(mutes).collect(), Arc::default())
     }
 
-    fn with_former(mut self, mut former: Vec<Former>) -> Self {
-        former.sort_by_key(|it| it.until_ms);
-        for (number, Former { name, until_ms, .. }) in former.iter().enumerate() {
-            if let Ok(index) = self.zones.binary_search_by(|zone| zone.name.cmp(name)) {
-                let spans = self.zones[index].muted.0.iter_mut();
-                spans.for_each(|span| span.start = span.start.max(*until_ms));
-                self.zones[index].former.push(number);
-            } else {
-                self.deleted_zones.entry(name.clone()).or_default().push(number);
-            }
-        }
-        Self { former_bounds: bounds_of(former.iter().map(|it| &it.shape)), former, ..self }
-    }
-
-    #[allow(dead_code)]
-    pub fn at(&self, time_ms: Millis) -> convoy_triage::At<'_> {
+    pub fn at(&self, time_ms: Millis) -> At<'_> {
         <dyn convoy_triage::Rules>::at(self, time_ms)
+    }
+
+    /// The present, for a node whose clock says this. It may trail the stamp of the latest change.
+    pub fn present_ms(&self, now_ms: Millis) -> Millis {
+        self.past.all().last().map_or(now_ms, |it| it.until_ms.max(now_ms))
+    }
+
+    /// Whether any vehicle may have had a watch or a plan after an instant.
+    pub fn may_guard_after(&self, time_ms: Millis) -> bool {
+        self.tags.watched().next().is_some()
+            || !self.plans.by_name.is_empty()
+            || !self.past.after(time_ms).is_empty()
     }
 
     /// Grows with every change, those to tags included.
@@ -176,135 +118,110 @@ impl Rules {
         store::swap(HEAD_KEY, self.version, &())
     }
 
+    /// The zone that has a name today.
     pub fn zone(&self, name: &str) -> Option<&Zone> {
         let index = self.zones.binary_search_by(|zone| zone.name.as_str().cmp(name)).ok()?;
         Some(&self.zones[index])
     }
 
-    fn zones_near(&self, place: Point) -> impl Iterator<Item = &Zone> {
-        self.bounds.locate_all_at_point(&planar(place)).map(|found| &self.zones[found.data])
+    pub fn zone_id(&self, name: &str) -> Result<String> {
+        Ok(self.zone(name).ok_or_else(|| zones::unknown(name))?.id.clone())
     }
 
-    /// The names of the zones that hold a place, in order.
+    /// The latest name of the zone with an ID.
+    pub fn name_of(&self, zone: &str) -> String {
+        self.at(TODAY_MS).zone_name(zone).to_owned()
+    }
+
+    /// The names of the zones that hold a place today, in order.
     pub fn zones_at(&self, place: Point) -> Vec<String> {
-        let zones = self.zones_near(place).filter(|zone| zone.shape.contains(place));
-        let mut names: Vec<String> = zones.map(|zone| zone.name.clone()).collect();
-        names.sort();
-        names
+        self.zones_that_held(place, TODAY_MS)
     }
 
-    /// Divides a zone's former outlines into those that had ended by some time, and the rest.
-    fn divide<'a>(&self, former: &'a [usize], time_ms: Millis) -> (&'a [usize], &'a [usize]) {
-        former.split_at(former.partition_point(|it| self.former[*it].until_ms <= time_ms))
+    /// Whether the zone with an ID held a place, by the outline that it had at the time.
+    pub fn zone_held(&self, zone: &str, place: Point, time_ms: Millis) -> bool {
+        self.outlines.of(zone, time_ms).is_some_and(|it| it.zone.shape.contains(place))
     }
 
-    /// Whether a zone held a place, by the outline that it had at the time.
-    pub fn zone_held(&self, name: &str, place: Point, time_ms: Millis) -> bool {
-        self.zone(name).is_some_and(|zone| {
-            let former = self.divide(&zone.former, time_ms).1.first();
-            former.map_or(&zone.shape, |it| &self.former[*it].shape).contains(place)
-        })
-    }
-
-    /// The names of the zones that did, in order.
+    /// The names of those of today's zones that did, in order.
     pub fn zones_that_held(&self, place: Point, time_ms: Millis) -> Vec<String> {
-        let former = self.former_bounds.locate_all_at_point(&planar(place));
-        let former = former.map(|found| &self.former[found.data].name);
-        let near = BTreeSet::from_iter(self.zones_near(place).map(|it| &it.name).chain(former));
-        near.into_iter().filter(|name| self.zone_held(name, place, time_ms)).cloned().collect()
+        let near = BTreeSet::from_iter(self.outlines.near([place; 2]).map(|it| &it.zone.id));
+        let held = near.into_iter().filter(|id| self.zone_held(id, place, time_ms));
+        let latest = held.filter_map(|id| self.outlines.of(id, TODAY_MS));
+        let todays = latest.filter(|it| it.span_ms.contains(&TODAY_MS));
+        Vec::from_iter(BTreeSet::from_iter(todays.map(|it| it.zone.name.clone())))
     }
 
     /// Whether one muted zone holds both places: where an incident was raised, and where it is.
     pub fn mutes_places(&self, raised: Point, now: Point, time_ms: Millis) -> bool {
-        let holds = |shape: &Shape| shape.contains(now) && shape.contains(raised);
-        let mut former = self.former_bounds.locate_all_at_point(&planar(now));
-        self.zones_near(now).any(|zone| zone.muted.cover(time_ms) && holds(&zone.shape))
-            || former.any(|found| {
-                let Former { shape, muted, .. } = &self.former[found.data];
-                muted.iter().any(|span| span.contains(&time_ms)) && holds(shape)
-            })
+        let mut zones = self.outlines.holding(now, time_ms);
+        zones.any(|it| self.muting.covers_zone(&it.id, time_ms) && it.shape.contains(raised))
     }
 
-    /// Whether every vehicle is muted. One muted escort must not hide the trucks that follow it.
-    /// Tags count as they were then.
-    pub fn muted_vehicles<'a>(
-        &self,
-        vehicles: impl IntoIterator<Item = &'a Vehicle>,
-        time_ms: Millis,
-        past: &Past,
-    ) -> bool {
-        let tags = self.muted_tags.iter().filter(|(_, span)| span.contains(&time_ms));
-        let is_muted = |vehicle: &Vehicle| {
-            self.muted_vehicles.get(vehicle).is_some_and(|spans| spans.cover(time_ms))
-                || tags.clone().any(|(tag, _)| past.had(&self.tags, vehicle, tag, time_ms))
-        };
-        let mut vehicles = vehicles.into_iter().peekable();
-        vehicles.peek().is_some() && vehicles.all(is_muted)
+    /// Whether every vehicle is muted.
+    pub fn mutes_all(&self, vehicles: &[Vehicle], time_ms: Millis) -> bool {
+        <dyn convoy_triage::Rules>::mutes_all(self, vehicles, time_ms)
+    }
+
+    /// The alarms that a vehicle's mutes named, if it was muted.
+    fn mutes_of(&self, vehicle: &str, time_ms: Millis) -> Option<Alarms> {
+        self.muting.of_vehicle(vehicle, time_ms, || self.at(time_ms).tags(vehicle))
     }
 }
 
+/// An instant after every change.
+const TODAY_MS: Millis = Millis::MAX - 1;
+
 impl convoy_triage::Rules for Rules {
-    fn weights(&self) -> &Weights {
-        &self.weights
+    fn weights(&self, time_ms: Millis) -> &Weights {
+        let over = self.former_weights.partition_point(|it| it.0 <= time_ms);
+        self.former_weights.get(over).map_or(&self.weights, |it| &it.1)
     }
 
-    fn watched(&self) -> Vec<Vehicle> {
-        self.tags.watched().cloned().collect()
+    fn risk_zones(&self, span_ms: Range<Millis>) -> BTreeSet<String> {
+        let former = self.former_weights.iter().filter(|it| it.0 > span_ms.start);
+        let all = former.map(|it| &*it.1).chain([&self.weights]);
+        all.flat_map(|it| &it.risk_zones).cloned().collect()
     }
 
-    fn is_watched(&self, vehicle: &str) -> bool {
-        self.tags.of(vehicle).watched
+    fn tags(&self, vehicle: &str, time_ms: Millis) -> convoy_triage::Tags<'_> {
+        self.past.tags_at(&self.tags, vehicle, time_ms).into()
     }
 
-    fn is_watched_by_service(&self, vehicle: &str) -> bool {
-        let tagged = self.tags.of(vehicle);
-        tagged.watched && !tagged.has_tenants_watch()
+    fn count_owners(&self, vehicles: &[Vehicle], time_ms: Millis) -> usize {
+        let owners = vehicles.iter().map(|it| self.at(time_ms).tags(it).owner);
+        BTreeSet::from_iter(owners.filter(|it| !it.is_empty()).map(Phrase::new)).len()
     }
 
-    fn plans(&self) -> Arc<convoy_triage::Plans> {
-        self.plans.given(&self.tags).0
+    fn guardable(&self, span_ms: Range<Millis>) -> Vec<Vehicle> {
+        self.guardable_within(&span_ms)
     }
 
-    fn tag_plans(&self) -> Arc<convoy_triage::TagPlans> {
-        self.plans.given(&self.tags).1
-    }
-
-    fn words(&self, vehicle: &str) -> [&str; 2] {
-        let tagged = self.tags.of(vehicle);
-        [tagged.owner, tagged.cargo]
-    }
-
-    fn count_owners(&self, vehicles: &[Vehicle]) -> usize {
-        let owners = vehicles.iter().map(|it| self.tags.of(it).owner).filter(|it| !it.is_empty());
-        BTreeSet::from_iter(owners.map(Phrase::new)).len()
+    fn orders(&self, vehicle: &str, span_ms: Range<Millis>) -> Orders {
+        self.orders_of(vehicle, &span_ms)
     }
 
     fn zones_of(&self, place: Point, time_ms: Millis) -> Vec<String> {
-        self.zones_that_held(place, time_ms)
+        let mut zones = Vec::from_iter(self.outlines.holding(place, time_ms));
+        zones.sort_by_key(|it| &it.name);
+        zones.into_iter().map(|it| it.id.clone()).collect()
     }
 
-    fn zone_holds(&self, name: &str, place: Point, time_ms: Millis) -> bool {
-        // A replaced plan may name a deleted zone, and still holds for the fixes from before.
-        let Some(all) = self.deleted_zones.get(name) else {
-            return self.zone_held(name, place, time_ms);
-        };
-        let former = self.divide(all, time_ms).1.first().or(all.last());
-        former.is_some_and(|it| self.former[*it].shape.contains(place))
+    fn zone_holds(&self, zone: &str, place: Point, time_ms: Millis) -> bool {
+        self.zone_held(zone, place, time_ms)
     }
 
-    fn zone_redrawn_ms(&self, name: &str, time_ms: Millis) -> Option<Millis> {
-        let all = self.zone(name).map(|it| &it.former).or_else(|| self.deleted_zones.get(name))?;
-        self.divide(all, time_ms).0.last().map(|it| self.former[*it].until_ms)
+    fn zone_name<'a>(&'a self, zone: &'a str, time_ms: Millis) -> &'a str {
+        self.outlines.of(zone, time_ms).map_or(zone, |it| &it.zone.name)
     }
 
-    fn zones_between(&self, [low, high]: [Point; 2]) -> Vec<String> {
-        let area = rstar::AABB::from_corners(planar(low), planar(high));
-        let [now, former] =
-            [&self.bounds, &self.former_bounds].map(|it| it.locate_in_envelope_intersecting(&area));
-        let names = now
-            .map(|it| &self.zones[it.data].name)
-            .chain(former.map(|it| &self.former[it.data].name));
-        BTreeSet::from_iter(names).into_iter().cloned().collect()
+    fn zone_redrawn_ms(&self, zone: &str, time_ms: Millis) -> Option<Millis> {
+        self.outlines.of(zone, time_ms)?.redrawn_ms
+    }
+
+    fn zones_between(&self, corners: [Point; 2]) -> Vec<String> {
+        let near = BTreeSet::from_iter(self.outlines.near(corners).map(|it| &it.zone.id));
+        near.into_iter().cloned().collect()
     }
 
     fn mutes_places(&self, raised: Point, now: Point, time_ms: Millis) -> bool {
@@ -312,69 +229,93 @@ impl convoy_triage::Rules for Rules {
     }
 
     fn mutes_vehicle(&self, vehicle: &Vehicle, time_ms: Millis) -> bool {
-        self.muted_vehicles([vehicle], time_ms, &Past::default())
+        self.mutes_of(vehicle, time_ms).is_some()
     }
 
     fn muted_alarms(&self, vehicle: &Vehicle, time_ms: Millis) -> Alarms {
-        let holds = |mute: &Mute| {
-            (mute.from.as_millisecond()..mute.until.as_millisecond()).contains(&time_ms)
-                && (mute.vehicles.contains(vehicle)
-                    || mute.tag.as_ref().is_some_and(|it| it.picks(self.at(time_ms).tags(vehicle))))
-        };
-        let holding = self.muted_alarms.iter().filter(|it| holds(&self.mutes[it.0]));
-        holding.fold(Alarms::NONE, |all, it| all.union(it.1))
+        self.mutes_of(vehicle, time_ms).unwrap_or_default()
     }
 }
 
-/// This node's copy of the rules, and the [era](Service::era) that they are of.
-pub struct Cache(tokio::sync::Mutex<Arc<Rules>>, Lane, AtomicU64);
+#[derive(Default)]
+struct Kept {
+    rules: Arc<Rules>,
+    /// The [era](Service::era) that they are of.
+    era: u64,
+}
+
+/// This node's copy of the rules.
+pub struct Cache(tokio::sync::Mutex<Kept>, Lane);
 
 impl Default for Cache {
     fn default() -> Self {
-        Self(Default::default(), Lane::new(1), AtomicU64::default())
+        Self(Default::default(), Lane::new(1))
     }
 }
 
 impl Cache {
-    /// Takes tags that this node has just saved.
-    pub async fn adopt_tags(&self, tags: Arc<Tags>) {
+    /// Takes tags that this node has just saved, so that it need not fetch them.
+    pub async fn adopt_tags(&self, service: &dyn Service, tags: Arc<Tags>) {
         let mut kept = self.0.lock().await;
-        if kept.tags.version < tags.version {
-            Arc::make_mut(&mut kept).tags = tags;
+        let known = kept.rules.clone();
+        if known.tags.version < tags.version
+            && let Ok(past) = known.past.newer(service, &self.1, known.past.swept).await
+        {
+            kept.rules = Arc::new(Rules { tags, past, ..Rules::clone(&known) });
         }
     }
 
     /// The rules with every change made before the call.
     pub async fn current(&self, service: &dyn Service) -> Result<Arc<Rules>> {
-        let era = service.era();
-        let ((mut version, ()), head) =
-            tokio::try_join!(store::get_or_default(service, HEAD_KEY), Tags::head(service))?;
+        let (era, lane) = (service.era(), &self.1);
+        let ((version, ()), head, swept) = tokio::try_join!(
+            store::get_or_default(service, HEAD_KEY),
+            Tags::head(service),
+            store::get_or_default(service, SWEPT_KEY),
+        )?;
         let mut kept = self.0.lock().await;
-        if self.2.swap(era, Relaxed) != era {
-            *kept = Arc::default();
+        if kept.era != era {
+            *kept = Kept { rules: Arc::default(), era };
         }
-        if let Some(tags) = kept.tags.newer(service, &self.1, head).await? {
-            Arc::make_mut(&mut kept).tags = Arc::new(tags);
+        let known = kept.rules.clone();
+        let swept = std::cmp::max_by_key(swept, known.past.swept, |it| it.0);
+        let tags = known.tags.newer(service, lane, head).await?.map(Arc::new);
+        if known.version < version || swept != known.past.swept {
+            let (version, records, webhook_zones) = read_today(service, version).await?;
+            // The past comes last, so that it undoes every change which the rest has.
+            let past = known.past.newer(service, lane, swept).await?;
+            let read = move || Rules::from_records(version, Arc::new(records), past);
+            let (rules, left_out) = lane.run(read).await;
+            if let Some(key) = left_out {
+                return Err(unreadable(&key));
+            }
+            let tags = tags.unwrap_or_else(|| known.tags.clone());
+            kept.rules = Arc::new(Rules { webhook_zones, tags, ..rules });
+        } else if let Some(tags) = tags {
+            let past = known.past.newer(service, lane, swept).await?;
+            kept.rules = Arc::new(Rules { tags, past, ..Rules::clone(&known) });
         }
-        while kept.version < version {
-            let mut records = Records::new();
-            for prefix in PREFIXES {
-                records.extend(store::raw(service, prefix).await?);
-            }
-            let webhook_zones = webhooks::endpoints::by_zone(service).await?;
-            let (rules, unreadable) = Rules::from_records(version, records);
-            if let Some(key) = unreadable {
-                let why = format!("this version cannot read the record {key}");
-                return Err(ServiceError::Unavailable(why));
-            }
-            // After a change between these reads, they would mix the old rules with the new.
-            (version, ()) = store::get_or_default(service, HEAD_KEY).await?;
-            if version == rules.version {
-                let tags = kept.tags.clone();
-                *kept = Arc::new(Rules { webhook_zones, tags, ..rules });
-            }
+        Ok(kept.rules.clone())
+    }
+}
+
+/// The records and the zones of webhooks as of one version, which is this or a later one.
+async fn read_today(
+    service: &dyn Service,
+    mut version: u64,
+) -> Result<(u64, Records, BTreeMap<String, String>)> {
+    loop {
+        let mut records = Records::new();
+        for prefix in PREFIXES {
+            records.extend(store::raw(service, prefix).await?);
         }
-        Ok(kept.clone())
+        let webhook_zones = webhooks::endpoints::by_zone(service).await?;
+        // After a change between these reads, they would mix the old rules with the new.
+        let (latest, ()) = store::get_or_default(service, HEAD_KEY).await?;
+        if latest == version {
+            return Ok((version, records, webhook_zones));
+        }
+        version = latest;
     }
 }
 
@@ -389,8 +330,10 @@ pub async fn change(
     let guarded = || async {
         let rules = dispatch.rules.current(service).await?;
         let mut changes = plan(&rules)?;
+        let replaced = changes.iter().filter_map(|it| rules.records.get(&it.key));
+        room::check(dispatch, &rules.past, &logged, replaced.map(|it| it.len()).sum())?;
         changes.push(rules.guard());
-        Ok((changes, was(&rules), ()))
+        Ok((keeping_the_past(changes), was(&rules), ()))
     };
     store::change(service, &logged, guarded).await?;
     board::show_own_change(dispatch).await;

@@ -12,7 +12,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Rules, zones};
+use super::Rules;
 use crate::input::{NOTE_BYTES_MAX, Named, author, check_length, stamp};
 use crate::tags::Tag;
 use crate::{Shared, store};
@@ -51,6 +51,11 @@ impl Mute {
 
     pub fn key(&self) -> String {
         format!("{PREFIX}{}", self.id)
+    }
+
+    /// A stored one has its zone's ID. This has the name.
+    fn shown(&self, rules: &Rules) -> Self {
+        Self { zone: self.zone.as_ref().map(|it| rules.name_of(it)), ..self.clone() }
     }
 
     fn in_words(&self) -> String {
@@ -134,7 +139,8 @@ pub async fn list(_: Allowed<scope::Read>, dispatch: Shared) -> Result<Json<Mute
             service.charter()?.settings.close_of(service.health().published.ok_or(error)?)
         }
     });
-    let mut mutes: Vec<Mute> = rules.mutes.iter().filter(|it| !it.is_over(now)).cloned().collect();
+    let mut mutes: Vec<Mute> =
+        rules.mutes.iter().filter(|it| !it.is_over(now)).map(|it| it.shown(&rules)).collect();
     mutes.sort_by_key(|mute| mute.until);
     Ok(Json(Mutes { mutes }))
 }
@@ -188,16 +194,14 @@ pub async fn post(
         alarms: alarms.names().map(String::from).collect(),
     };
     let plan = |rules: &Rules| {
-        if let Some(zone) = &mute.zone {
-            rules.zone(zone).ok_or_else(|| zones::unknown(zone))?;
-        }
+        let zone = mute.zone.as_ref().map(|it| rules.zone_id(it)).transpose()?;
         let ended = make_room(rules, &mute).ok_or_else(|| {
             ServiceError::Rejected(format!(
                 "a cluster holds {MUTES_MAX} mutes with {VEHICLES_IN_ALL_MAX} vehicles in all"
             ))
         })?;
         let deletions = ended.into_iter().map(|mute| store::remove(mute.key()));
-        Ok(deletions.chain([store::put(mute.key(), &mute)]).collect())
+        Ok(deletions.chain([store::put(mute.key(), &Mute { zone, ..mute.clone() })]).collect())
     };
     super::change(&dispatch, mute.logged(), |_| String::new(), plan).await?;
     Ok(Json(mute))
@@ -224,7 +228,8 @@ pub async fn delete(
     let logged = Change::new(caller.name, now.as_millisecond(), "mute.ended", &id);
     let was = |rules: &Rules| {
         let mute = rules.mutes.iter().find(|mute| mute.id == id);
-        mute.map(|mute| format!("{} (by {})", mute.in_words(), mute.by)).unwrap_or_default()
+        mute.map(|mute| format!("{} (by {})", mute.shown(rules).in_words(), mute.by))
+            .unwrap_or_default()
     };
     super::change(&dispatch, logged, was, plan).await?;
     Ok(StatusCode::NO_CONTENT)

@@ -11,13 +11,12 @@ use tokio::time::{sleep, timeout};
 use super::Rules;
 use super::plans::{self, Assignment};
 use super::tenant_plans::Author;
-use crate::triage::pins::with_pins;
 use crate::{Dispatch, ledger, store};
 
 /// For one request. The next goes on where it has stopped.
 const READ_TIME_MAX: Duration = Duration::from_secs(3);
 const PAGE_ENTRIES: usize = 2_000;
-/// Several of the largest plans. With their pins, they fit one change.
+/// Several of the largest plans.
 const CHANGE_BYTES: usize = 1 << 20;
 const RETRY_GAP: Duration = Duration::from_secs(5);
 
@@ -110,13 +109,17 @@ async fn settle_of(dispatch: &Dispatch, is_wanted: impl Fn(&Tenant) -> bool) -> 
         let slow =
             |_| ServiceError::Unavailable("the log is being read for the plans' authors".into());
         let saves = timeout(READ_TIME_MAX, read).await.map_err(slow)??;
+        // The authors hold from now on.
+        service.stamp_ms().await?;
         let mut changes = vec![rules.guard()];
         for (tenant, name, plan) in open {
             let author = saves.author(&tenant, name, plan);
-            changes.push(store::put(plans::key(name), &Assignment { author, ..plan.clone() }));
+            changes.push(store::put(
+                plans::key(name),
+                &Assignment { author, ..Assignment::clone(plan) },
+            ));
         }
-        let changes = with_pins(service, changes).await?;
-        Ok(service.change_records(changes).await.map(|()| true))
+        Ok(service.change_records(super::keeping_the_past(changes)).await.map(|()| true))
     };
     while store::retry(settle_some).await? {}
     Ok(())

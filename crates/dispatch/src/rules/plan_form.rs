@@ -29,7 +29,7 @@ pub struct PlanForm {
     #[schema(value_type = Vec<String>)]
     vehicles: Vec<Vehicle>,
     tag: Option<Tag>,
-    /// By default now, or as before if the same vehicles keep the same corridor.
+    /// By default now. A plan holds for no fix from before it was saved.
     #[schema(value_type = Option<String>)]
     pub from: Option<Timestamp>,
     /// By default, it never ends.
@@ -128,18 +128,8 @@ impl TryFrom<PlanForm> for Assignment {
             is_team: tag.is_none(),
             is_tenants: false,
             is_declared: false,
-            tag: None,
         };
-        Ok(Self {
-            vehicles,
-            tag,
-            note,
-            plan,
-            author: Author::Service,
-            replaced: Vec::new(),
-            is_deleted: false,
-            replaced_ms: None,
-        })
+        Ok(Self { vehicles, tag, note, plan, author: Author::Service })
     }
 }
 

@@ -1,7 +1,6 @@
 //! `/v1/plans`: what is expected of some vehicles, or of a tag, for a span of time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Weak};
 
 use axum::Json;
 use axum::http::StatusCode;
@@ -9,17 +8,17 @@ use axum::response::{IntoResponse, Response};
 use convoy_api::{Allowed, ApiError, Change, ErrorBody, JsonBody, Params, Tenant, scope};
 use convoy_core::{Millis, Vehicle};
 use convoy_service::{RecordChange, ServiceError};
-use convoy_triage::{Plan, Plans, TagPlans};
-use parking_lot::Mutex;
+use convoy_triage::Plan;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::past::Was;
 use super::plan_form::PlanForm;
-use super::replaced_plans::{Replaced, check_room};
+use super::records::Rule;
 use super::tenant_plans::{Author, check_save, stored_name};
-use super::{Rules, old_plans, zones};
+use super::{Rules, old_plans};
 use crate::input::{Named, check_name, stamp};
-use crate::tags::{Tag, Tags};
+use crate::tags::Tag;
 use crate::{Shared, store};
 
 pub const PREFIX: &str = "plan/";
@@ -29,6 +28,9 @@ const GUARDED_MAX: usize = 100_000;
 /// A save deletes so many of the plans that ended this long ago.
 const SWEPT_MAX: usize = 8;
 const KEPT_AFTER_END_MS: Millis = 86_400_000;
+/// Each version is looked at for each of its vehicles' fixes, until those have been judged.
+const SAVES_MAX: usize = 100;
+const SAVES_WITHIN_MS: Millis = 180_000;
 
 /// A plan and those that it is for, as it is stored.
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,29 +40,28 @@ pub struct Assignment {
     pub note: String,
     pub plan: Plan,
     pub author: Author,
-    /// Oldest first.
-    pub replaced: Vec<Replaced>,
-    /// If so, only those hold, and nobody sees it.
-    pub is_deleted: bool,
-    /// When it took another's place. It holds for no earlier fix, whatever its span says.
-    pub replaced_ms: Option<Millis>,
-}
-
-fn zones_of(plan: &Plan) -> impl Iterator<Item = &String> {
-    [&plan.stop_zones, &plan.secure_zones, &plan.forbidden_zones].into_iter().flatten()
-}
-
-fn points_of(plan: &Plan) -> usize {
-    plan.corridor.as_ref().map_or(0, |it| it.line().len())
 }
 
 impl Assignment {
     pub fn zones(&self) -> impl Iterator<Item = &String> {
-        zones_of(&self.plan)
+        let Plan { stop_zones, secure_zones, forbidden_zones, .. } = &self.plan;
+        [stop_zones, secure_zones, forbidden_zones].into_iter().flatten()
+    }
+
+    fn zones_mut(&mut self) -> impl Iterator<Item = &mut String> {
+        let Plan { stop_zones, secure_zones, forbidden_zones, .. } = &mut self.plan;
+        [stop_zones, secure_zones, forbidden_zones].into_iter().flatten()
     }
 
     pub fn points(&self) -> usize {
-        points_of(&self.plan)
+        self.plan.corridor.as_ref().map_or(0, |it| it.line().len())
+    }
+
+    /// A stored plan as people see it, with its zones' names.
+    fn shown(&self, rules: &Rules) -> PlanForm {
+        let mut named = self.clone();
+        named.zones_mut().for_each(|it| *it = rules.name_of(it));
+        PlanForm::from(&named)
     }
 
     /// For new plans only, since earlier releases have stored and exported such ones.
@@ -77,101 +78,12 @@ impl Assignment {
     }
 }
 
-#[derive(Default)]
-pub struct Assignments {
-    pub by_name: BTreeMap<String, Assignment>,
-    deleted: BTreeMap<String, Assignment>,
-    /// The zones that any of them names, replaced and deleted ones too.
-    pub zones: BTreeSet<String>,
-    /// It takes a pass over all tags, so it is kept for as long as those are.
-    given: Mutex<(Weak<Tags>, Given)>,
-}
-
-/// The plans by vehicle and by tag.
-type Given = (Arc<Plans>, Arc<TagPlans>);
-
-impl Assignments {
-    pub fn new(all: BTreeMap<String, Assignment>) -> Arc<Self> {
-        let replaced = all.values().flat_map(|it| &it.replaced);
-        let plans = replaced.map(|it| &it.plan).chain(all.values().map(|it| &it.plan));
-        let zones = plans.flat_map(zones_of).cloned().collect();
-        let (deleted, by_name) = all.into_iter().partition(|it| it.1.is_deleted);
-        Arc::new(Self { by_name, deleted, zones, ..Self::default() })
-    }
-
-    fn stored(&self) -> impl Iterator<Item = (&String, &Assignment)> {
-        self.by_name.iter().chain(&self.deleted)
-    }
-
-    pub fn given(&self, tags: &Arc<Tags>) -> Given {
-        let mut kept = self.given.lock();
-        if kept.0.as_ptr() != Arc::as_ptr(tags) {
-            let (mut plans, mut of_tags) = (Plans::new(), Vec::new());
-            let replaced = self.stored().flat_map(|it| &it.1.replaced);
-            let current =
-                self.by_name.values().map(|it| (&it.vehicles, &it.tag, it.in_effect(), it.author));
-            for (vehicles, tag, plan, author) in current
-                .chain(replaced.map(|it| (&it.vehicles, &it.tag, it.plan.clone(), it.author)))
-            {
-                let (is_tenants, name) =
-                    (author == Author::Tenant, tag.as_ref().map(Tag::to_string));
-                let plan = Arc::new(Plan { is_tenants, tag: name, ..plan });
-                vehicles
-                    .iter()
-                    .for_each(|it| plans.entry(it.clone()).or_default().push(plan.clone()));
-                if let Some(tag) = tag {
-                    let name = Some(format!("declared {tag}"));
-                    let declared = Plan { is_declared: true, tag: name, ..Plan::clone(&plan) };
-                    of_tags.push((tag, [plan, Arc::new(declared)]));
-                }
-            }
-            for (vehicle, tagged) in tags.rows().take_while(|_| !of_tags.is_empty()) {
-                for (tag, [set, declared]) in of_tags.iter().filter(|it| tagged.has(it.0)) {
-                    let plan = if tagged.is_declared(tag) { declared } else { set };
-                    plans.entry(vehicle.clone()).or_default().push(plan.clone());
-                }
-            }
-            let mut by_tag = TagPlans::new();
-            for plan in of_tags.into_iter().flat_map(|it| it.1) {
-                by_tag.entry(plan.tag.clone().unwrap_or_default()).or_default().push(plan);
-            }
-            *kept = (Arc::downgrade(tags), (Arc::new(plans), Arc::new(by_tag)));
-        }
-        kept.1.clone()
-    }
-
-    /// Those that name one of some zones, or have replaced one that does.
-    fn users_of(&self, zones: [&str; 2]) -> impl Iterator<Item = (&String, Assignment)> {
-        let names = move |plan| zones_of(plan).any(|it| zones.contains(&it.as_str()));
-        let users = self
-            .stored()
-            .filter(move |(_, it)| names(&it.plan) || it.replaced.iter().any(|it| names(&it.plan)));
-        users.map(|(name, it)| (name, it.clone()))
-    }
-
-    /// The changes that have the plans follow two zones from their old names to their new ones.
-    pub fn renaming_zones(&self, names: [(&str, &str); 2]) -> Vec<RecordChange> {
-        let rename = |(name, mut it): (&String, Assignment)| {
-            for plan in it.replaced.iter_mut().map(|it| &mut it.plan).chain([&mut it.plan]) {
-                let Plan { stop_zones, secure_zones, forbidden_zones, .. } = plan;
-                for zone in [stop_zones, secure_zones, forbidden_zones].into_iter().flatten() {
-                    if let Some((_, new)) = names.iter().find(|it| it.0 == zone) {
-                        *zone = (*new).into();
-                    }
-                }
-            }
-            store::put(key(name), &it)
-        };
-        self.users_of(names.map(|it| it.0)).map(rename).collect()
-    }
-}
-
 pub(super) fn key(name: &str) -> String {
     format!("{PREFIX}{name}")
 }
 
 fn in_words(rules: &Rules, name: &str) -> String {
-    rules.plans.by_name.get(name).map(|it| PlanForm::from(it).in_words()).unwrap_or_default()
+    rules.plans.by_name.get(name).map(|it| it.shown(rules).in_words()).unwrap_or_default()
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -208,76 +120,49 @@ pub async fn list(
         let plans =
             rules.plans.by_name.iter().filter(|it| vehicle.iter().all(|id| is_for(it.1, id)));
         let plans = plans.filter_map(|(name, it)| match &caller.tenant {
-            Some(tenant) => Some((tenant.own(name)?.into(), (&it.seen_by(tenant)?).into())),
-            None => Some((name.clone(), it.into())),
+            Some(tenant) => Some((tenant.own(name)?.into(), it.seen_by(tenant)?.shown(&rules))),
+            None => Some((name.clone(), it.shown(&rules))),
         });
         Json(PlanList { plans: plans.collect() }).into_response()
     };
     Ok(dispatch.lane.run(render).await)
 }
 
-/// All earlier fixes have their rules: the published slices that triage has yet to take have theirs pinned.
-async fn judged_ms(dispatch: &Shared) -> convoy_service::Result<Millis> {
-    let published = dispatch.service.published().await?;
-    Ok(dispatch.service.charter()?.settings.end_of(published))
+/// Puts off the save of a plan that has just been changed very often.
+fn check_pace(rules: &Rules, name: &str, now_ms: Millis) -> convoy_service::Result<()> {
+    let recent = rules.past.after(now_ms - SAVES_WITHIN_MS).iter();
+    let saves = recent.filter(|it| matches!(&it.was, Was::Rule(Rule::Plan(of, _)) if of == name));
+    let why = "this plan has been changed too often in the last minutes";
+    (saves.count() <= SAVES_MAX).then_some(()).ok_or_else(|| ServiceError::Overloaded(why.into()))
 }
 
-/// What is left of it is kept, unless as much has just been deleted as a cluster can hold.
-pub(super) fn deleting(
-    rules: &Rules,
-    name: &str,
-    judged_ms: Millis,
-    now_ms: Millis,
-) -> Vec<RecordChange> {
-    let rest = rules.plans.by_name[name].deleted(judged_ms, now_ms);
-    let others = rules.plans.deleted.values().filter(|it| !it.is_spent(judged_ms));
-    let plans = others.chain([&rest]).flat_map(|it| &it.replaced).map(|it| points_of(&it.plan));
-    let has_room = plans.clone().count() <= PLANS_MAX && plans.sum::<usize>() <= POINTS_IN_ALL_MAX;
-    let change = match has_room && !rest.is_spent(judged_ms) {
-        true => store::put(key(name), &rest),
-        false => store::remove(key(name)),
-    };
-    sweeping(rules, name, judged_ms).into_iter().chain([change]).collect()
-}
-
-/// Removes some deleted plans of other names, whose fixes have all been judged.
-fn sweeping(rules: &Rules, name: &str, judged_ms: Millis) -> Vec<RecordChange> {
-    let spent = rules.plans.deleted.iter().filter(|it| it.0 != name && it.1.is_spent(judged_ms));
-    spent.take(SWEPT_MAX).map(|it| store::remove(key(it.0))).collect()
-}
-
+/// `new` has its zones' names.
 pub(super) fn saving(
     rules: &Rules,
     name: &str,
-    new: &Assignment,
-    judged_ms: Millis,
+    mut new: Assignment,
     now_ms: Millis,
 ) -> convoy_service::Result<Vec<RecordChange>> {
-    if let Some(zone) = new.zones().find(|it| rules.zone(it).is_none()) {
-        return Err(zones::unknown(zone));
+    for zone in new.zones_mut() {
+        *zone = rules.zone_id(zone)?;
     }
     let others = rules.plans.by_name.iter().filter(|it| it.0 != name);
     let swept = others.clone().filter(|it| it.1.plan.span_ms.end < now_ms - KEPT_AFTER_END_MS);
     let swept = BTreeSet::from_iter(swept.map(|it| it.0).take(SWEPT_MAX));
-    let all = others.filter(|it| !swept.contains(it.0)).map(|it| it.1).chain([new]);
-    let refusal = if all.clone().count() > PLANS_MAX
+    let all = others.filter(|it| !swept.contains(it.0)).map(|it| &**it.1).chain([&new]);
+    if all.clone().count() > PLANS_MAX
         || all.map(Assignment::points).sum::<usize>() > POINTS_IN_ALL_MAX
     {
-        format!("a cluster holds {PLANS_MAX} plans with {POINTS_IN_ALL_MAX} positions in all")
-    } else {
-        let removals = swept.into_iter().map(|name| store::remove(key(name)));
-        let removals = removals.chain(sweeping(rules, name, judged_ms)).take(SWEPT_MAX);
-        let old = rules.plans.by_name.get(name).or(rules.plans.deleted.get(name));
-        let replaced = old.map(|it| it.rest(judged_ms, now_ms)).unwrap_or_default();
-        check_room(&replaced)?;
-        let mut new = Assignment { replaced, replaced_ms: old.map(|_| now_ms), ..new.clone() };
-        if let Some(old) = rules.plans.by_name.get(name) {
-            new.succeed(old);
-            new.keep_start(old, now_ms);
-        }
-        return Ok(removals.chain([store::put(key(name), &new)]).collect());
-    };
-    Err(ServiceError::Rejected(refusal))
+        return Err(ServiceError::Rejected(format!(
+            "a cluster holds {PLANS_MAX} plans with {POINTS_IN_ALL_MAX} positions in all"
+        )));
+    }
+    check_pace(rules, name, now_ms)?;
+    if let Some(old) = rules.plans.by_name.get(name) {
+        new.succeed(old);
+    }
+    let removals = swept.into_iter().map(|name| store::remove(key(name)));
+    Ok(removals.chain([store::put(key(name), &new)]).collect())
 }
 
 /// Create or replace a plan
@@ -316,10 +201,9 @@ pub async fn put(
     }
     let logged = Change::new(caller.name, now_ms, "plan.saved", &name);
     let logged = logged.with(PlanForm::from(&new).in_words());
-    let judged_ms = judged_ms(&dispatch).await?;
     let plan = |rules: &Rules| {
         caller.tenant.iter().try_for_each(|it| check_save(rules, it, &name, &new))?;
-        saving(rules, &name, &new, judged_ms, now_ms)
+        saving(rules, &name, new.clone(), now_ms)
     };
     super::change(&dispatch, logged, |rules| in_words(rules, &name), plan).await?;
     Ok(StatusCode::NO_CONTENT)
@@ -338,18 +222,17 @@ pub async fn delete(
     Named(name): Named,
 ) -> Result<StatusCode, ApiError> {
     let name = stored_name(caller.tenant.as_ref(), name)?;
-    let (now_ms, judged_ms) = (dispatch.service.stamp_ms().await?, judged_ms(&dispatch).await?);
     old_plans::settle(&dispatch, caller.tenant.clone()).await?;
     let may_delete = |plan: &Assignment| caller.tenant.iter().all(|it| plan.belongs_to(it));
     let plan = |rules: &Rules| {
-        let old = rules.plans.by_name.get(&name);
+        let old = rules.plans.by_name.get(&name).map(|it| &**it);
         caller.tenant.as_ref().and(old).map_or(Ok(()), Assignment::check_not_taken_over)?;
         match old.is_some_and(may_delete) {
-            true => Ok(deleting(rules, &name, judged_ms, now_ms)),
+            true => Ok(vec![store::remove(key(&name))]),
             false => Err(ServiceError::NotFound(format!("there is no plan named {name:?}"))),
         }
     };
-    let logged = Change::new(caller.name, now_ms, "plan.deleted", &name);
+    let logged = Change::new(caller.name, 0, "plan.deleted", &name);
     super::change(&dispatch, logged, |rules| in_words(rules, &name), plan).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -1,24 +1,24 @@
-//! Each fix is judged by the outline that a zone had at its time.
+//! Each fix is judged by the outline, the name and the risk that a zone had at its time.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use convoy_core::{Fix, Millis, Point, Settings};
-use convoy_service::RecordChange;
 use convoy_triage::{Local, Machine, Weights};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::mutes::Mute;
 use super::plan_form::PlanForm;
 use super::shape::{GeoJson, POINTS_MAX, Shape};
-use super::{Rules, plans, zones};
+use super::{Rules, plans, room, zones};
 use crate::input::stamp;
 use crate::store;
 use crate::testing::mute;
 use crate::triage::weights;
 
 /// The truck drives east along the equator at 80 km/h. This is its longitude at some second.
-fn lon_at(s: f64) -> f64 {
+pub fn lon_at(s: f64) -> f64 {
     1.0 + 2e-4 * s
 }
 
@@ -27,25 +27,21 @@ fn polygon(ring: impl Iterator<Item = [f64; 2]>) -> Shape {
 }
 
 /// A zone that the truck is in between two seconds.
-fn passed(seconds: [i32; 2]) -> Shape {
+pub fn passed(seconds: [i32; 2]) -> Shape {
     let [west, east] = seconds.map(|it| lon_at(it.into()));
     polygon([[west, -0.1], [east, -0.1], [east, 0.1], [west, 0.1], [west, -0.1]].into_iter())
 }
 
 const AWAY: [i32; 2] = [5_000, 5_020];
 
-fn after(rules: &Rules, changes: Vec<RecordChange>) -> Rules {
-    rules.changed(changes.into_iter().map(|it| (it.key, it.value)))
-}
-
 fn drawn(rules: &Rules, name: &str, shape: Shape, now_ms: Millis) -> Rules {
-    after(rules, zones::save(rules, &[(name.into(), shape)].into(), now_ms).unwrap())
+    rules.after(zones::save(rules, &[(name.into(), shape)].into()).unwrap(), now_ms)
 }
 
 fn planned(rules: &Rules, mut plan: Value) -> Rules {
     (plan["vehicles"], plan["from"]) = (json!(["truck"]), json!(stamp(0)));
     let plan = PlanForm::deserialize(&plan).unwrap().try_into().unwrap();
-    after(rules, plans::saving(rules, "run", &plan, 0, 0).unwrap())
+    rules.after(plans::saving(rules, "run", plan, 0).unwrap(), 0)
 }
 
 /// The starts and ends of breaches, if the rules change at some second. They are the same for every
@@ -112,36 +108,79 @@ fn a_secure_zone_is_left_by_its_outline_of_that_time() {
     check("secure_zones", [AWAY, [-9, 200]], (240..300).step_by(7), "");
 }
 
-#[test]
-#[should_panic(expected = "N404")]
-fn open_n404_a_zone_that_is_no_longer_of_risk_has_been_entered() {
-    let rules = planned(&drawn(&Rules::default(), "zone", passed([200, 220]), 0), json!({}));
-    let weights = Weights { risk_zones: ["zone".into()].into(), ..Weights::default() };
-    let rules = after(&rules, vec![store::put(weights::KEY, &weights)]);
-    assert_eq!(Vec::from_iter(breaches([&rules; 2], 0)), ["entry /entry"]);
-    let deleted = after(&rules, zones::deleting(&rules, &"zone".into(), 235_000).unwrap());
-    assert_eq!(Vec::from_iter(breaches([&rules, &deleted], 235)), ["entry /entry"], "N404");
+fn of_risk(rules: &Rules, zones: &[&str], now_ms: Millis) -> Rules {
+    let risk_zones = zones.iter().map(|it| it.to_string()).collect();
+    let weights = Weights { risk_zones, ..Weights::default() };
+    rules.after(weights::saving(rules, &weights).unwrap(), now_ms)
 }
 
 #[test]
-fn the_outlines_that_plans_need_push_out_no_muted_one_and_go_after_a_day() {
+fn a_zone_is_of_risk_for_the_fixes_from_while_it_was() {
+    let safe = planned(&drawn(&Rules::default(), "zone", passed([200, 220]), 0), json!({}));
+    let risky = of_risk(&safe, &["zone"], 0);
+    for s in [222, 235, 250, 265] {
+        let deleted = risky.after(zones::deleting(&risky, "zone").unwrap(), 1_000 * s);
+        for later in [deleted, of_risk(&risky, &[], 1_000 * s)] {
+            assert_eq!(Vec::from_iter(breaches([&risky, &later], s)), ["entry /entry"], "{s}");
+        }
+        let later = of_risk(&safe, &["zone"], 1_000 * s);
+        assert_eq!(Vec::from_iter(breaches([&safe, &later], s)), [""], "{s}");
+    }
+}
+
+#[test]
+fn no_rename_changes_an_alert_whoever_gets_the_old_name() {
+    let rules = drawn(&Rules::default(), "gate-1", passed([200, 400]), 0);
+    let rules = drawn(&rules, "gate-2", passed(AWAY), 0);
+    let rules = planned(&rules, json!({"forbidden_zones": ["gate-1", "gate-2"]}));
+    for s in [190, 250, 300, 420, 460] {
+        let rename = |rules: &Rules, old, new| {
+            let changes = zones::renaming(rules, old, new).unwrap();
+            assert_eq!(changes.len(), 1);
+            rules.after(changes, 1_000 * s)
+        };
+        let renamed = rename(&rules, "gate-1", "gate-0");
+        let around = drawn(&renamed, "gate-1", passed([100, 500]), 1_000 * s);
+        for later in [rename(&renamed, "gate-2", "gate-1"), around, renamed] {
+            assert_eq!(Vec::from_iter(breaches([&rules, &later], s)), ["entry /entry"], "{s}");
+        }
+    }
+}
+
+#[test]
+fn a_zone_that_takes_the_name_of_a_deleted_one_keeps_its_own_past() {
+    let rules = drawn(&Rules::default(), "depot", passed([0, 20]), 0);
+    let rules = drawn(&rules, "yard", passed([100, 120]), 0);
+    let mute = Mute { zone: rules.zone_id("depot").ok(), ..mute(0..9, Vec::new()) };
+    let rules = rules.after(vec![store::put(mute.key(), &mute)], 0);
+    let rules = rules.after(zones::deleting(&rules, "yard").unwrap(), 900_000);
+    let rules = rules.after(zones::renaming(&rules, "depot", "yard").unwrap(), 900_000);
+    let places = [10.0, 110.0].map(|s| Point::from_degrees(0.0, lon_at(s)));
+    assert_eq!(places.map(|it| rules.mutes_places(it, it, 100_000)), [true, false]);
+}
+
+#[test]
+fn other_outlines_push_out_no_muted_one_and_none_that_triage_needs() {
     let large = |number: i64| {
         let edge = (1..POINTS_MAX - 1).map(|it| [9.0 + it as f64 / 1e4, 50.0]);
         let tip = [[9.0, 51.0 + number as f64 / 1e3]];
         polygon(tip.into_iter().chain(edge).chain(tip))
     };
-    let (rules, mute) =
-        (drawn(&Rules::default(), "depot", passed(AWAY), 0), mute(0..9, Vec::new()));
-    let rules = after(&rules, vec![store::put(mute.key(), &mute)]);
-    let rules = drawn(&rules, "depot", passed([0, 20]), 900_000);
-    let mut rules =
-        planned(&drawn(&rules, "port", large(0), 0), json!({"forbidden_zones": ["port"]}));
-    for number in 1..30 {
+    let rules = drawn(&Rules::default(), "depot", passed(AWAY), 0);
+    let mute = Mute { zone: rules.zone_id("depot").ok(), ..mute(0..9, Vec::new()) };
+    let rules = rules.after(vec![store::put(mute.key(), &mute)], 0);
+    let mut rules = drawn(&rules, "depot", passed([0, 20]), 900_000);
+    for number in 1..150 {
         rules = drawn(&rules, "port", large(number), 900_000 + number);
     }
-    let count = |rules: &Rules| {
-        ["depot", "port"].map(|name| rules.former.iter().filter(|it| it.name == name).count())
+    let depot = zones::key(&rules.zone_id("depot").unwrap());
+    let forgotten = |needed_ms, retained_ms| {
+        let surplus = room::surplus(&rules, needed_ms, retained_ms);
+        assert!(surplus.iter().all(|it| it.until_ms <= needed_ms));
+        (surplus.iter().any(|it| it.key.ends_with(&depot)), surplus.len())
     };
-    assert_eq!(count(&rules), [1, 20]);
-    assert_eq!(count(&drawn(&rules, "port", large(0), 90_000_000)), [1, 1]);
+    assert!(matches!(forgotten(999_999, 0), (false, 50..100)));
+    assert!(matches!(forgotten(900_040, 0), (false, 40..50)));
+    assert_eq!(forgotten(899_999, 0), (false, 0));
+    assert_eq!(forgotten(Millis::MAX, 9_000_000), (true, rules.past.all().len()));
 }

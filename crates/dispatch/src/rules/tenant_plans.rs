@@ -92,7 +92,7 @@ pub fn check_save(
     name: &str,
     new: &Assignment,
 ) -> convoy_service::Result<()> {
-    rules.plans.by_name.get(name).map_or(Ok(()), Assignment::check_not_taken_over)?;
+    rules.plans.by_name.get(name).map_or(Ok(()), |it| it.check_not_taken_over())?;
     if rules.plans.by_name.get(name).is_some_and(|it| !it.belongs_to(tenant)) {
         return Err(ServiceError::Rejected("that name is not free; choose another".into()));
     }
@@ -104,7 +104,7 @@ pub fn check_save(
     let check = |quota: Quota, what, size: fn(&Assignment) -> usize| {
         let [old, of_others]: [usize; 2] =
             [&own, &others].map(|all| all.iter().map(|it| size(it.1)).sum());
-        let new = old + size(new) - rules.plans.by_name.get(name).map_or(0, size);
+        let new = old + size(new) - rules.plans.by_name.get(name).map_or(0, |it| size(it));
         quota.check(what, [old, new], of_others).map_err(ServiceError::Rejected)
     };
     check(PLANS, "plans", |_| 1)?;
@@ -120,8 +120,8 @@ mod tests {
     use convoy_triage::Local;
     use serde_json::{Value, json};
 
+    use super::super::assignments::Assignments;
     use super::super::plan_form::PlanForm;
-    use super::super::plans::Assignments;
     use super::*;
 
     /// The rules that are broken as `a::truck` zigzags north-east, with `a::van` behind it.
@@ -134,7 +134,7 @@ mod tests {
             "vehicle,watched\na::truck,{watched_by_service}\n"
         ));
         let rules = Arc::new(Rules {
-            plans: Assignments::new(plans.collect()),
+            plans: Assignments::unchanging(plans),
             tags: tags.into(),
             ..Rules::default()
         });
@@ -188,7 +188,7 @@ mod tests {
             let names = (0..others)
                 .map(|it| format!("t{}::{it}", it / 200))
                 .chain((0..own).map(|it| format!("acme::{it}")));
-            let plans = Assignments::new(names.map(|it| (it, plan.clone())).collect());
+            let plans = Assignments::unchanging(names.map(|it| (it, plan.clone())));
             check_save(&Rules { plans, ..Rules::default() }, &acme, name, &plan).is_ok()
         };
         for (others, own, has_room) in

@@ -6,25 +6,45 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use convoy_api::{Allowed, ApiError, Change, ErrorBody, JsonBody, scope};
-use convoy_core::Millis;
 use convoy_service::{RecordChange, ServiceError};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::former::Former;
+use super::Rules;
 use super::mutes::Mute;
 use super::shape::{GeoJson, Shape};
-use super::{Rules, former};
 use crate::input::{Named, check_name, stamp};
 use crate::triage::weights;
-use crate::webhooks::endpoints;
-use crate::{Shared, board, store};
+use crate::{Shared, store};
 
 pub const PREFIX: &str = "zone/";
 /// About 250,000 positions, which with their names fit one change.
 const SAVED_BYTES_MAX: usize = 5 << 19;
 const ZONES_MAX: usize = 10_000;
 const POINTS_IN_ALL_MAX: usize = 500_000;
+
+pub struct Zone {
+    /// It is in the record's key, and stays when the zone is renamed or redrawn.
+    pub id: String,
+    pub name: String,
+    pub shape: Shape,
+}
+
+impl Zone {
+    pub(super) fn read(id: &str, record: &[u8]) -> Option<Self> {
+        let (shape, name): (_, String) = store::from_bytes(record)?;
+        // Releases up to 0.6.1 stored no name, and had it in the key.
+        Some(Self { id: id.into(), name: if name.is_empty() { id.into() } else { name }, shape })
+    }
+}
+
+pub(super) fn key(id: &str) -> String {
+    format!("{PREFIX}{id}")
+}
+
+fn storing(id: &str, name: &str, shape: &Shape) -> RecordChange {
+    store::put(key(id), &(shape, name))
+}
 
 /// A GeoJSON FeatureCollection.
 #[derive(Serialize, ToSchema)]
@@ -69,25 +89,24 @@ pub async fn list(_: Allowed<scope::Read>, dispatch: Shared) -> Result<Response,
 pub fn save(
     rules: &Rules,
     shapes: &BTreeMap<String, Shape>,
-    now_ms: Millis,
 ) -> convoy_service::Result<Vec<RecordChange>> {
-    let (replaced, others): (Vec<_>, Vec<_>) =
-        rules.zones.iter().partition(|zone| shapes.contains_key(&zone.name));
-    let all = others.iter().map(|zone| &zone.shape).chain(shapes.values());
+    let others = rules.zones.iter().filter(|zone| !shapes.contains_key(&zone.name));
+    let all = others.map(|zone| &zone.shape).chain(shapes.values());
     if all.clone().count() > ZONES_MAX || all.map(Shape::points).sum::<usize>() > POINTS_IN_ALL_MAX
     {
         return Err(ServiceError::Rejected(format!(
             "a cluster holds {ZONES_MAX} zones with {POINTS_IN_ALL_MAX} positions in all"
         )));
     }
-    let redrawn = replaced.into_iter().filter(|zone| zone.shape != shapes[&zone.name]);
-    let mut changes = former::keep(rules, redrawn, now_ms);
-    changes.extend(shapes.iter().map(|(name, shape)| store::put(format!("{PREFIX}{name}"), shape)));
-    let bytes: usize = changes.iter().flat_map(|it| &it.value).map(|value| value.len()).sum();
-    if bytes > SAVED_BYTES_MAX {
+    if shapes.values().map(|it| store::to_bytes(it).len()).sum::<usize>() > SAVED_BYTES_MAX {
         return Err(ServiceError::Rejected("that is too much at once; split the file".into()));
     }
-    Ok(changes)
+    let save = |(number, (name, shape)): (usize, (&String, _))| {
+        // Only one change follows this version. No name holds a tab, so no older zone has such an ID.
+        let new_id = || format!("{}\t{number}", rules.version);
+        storing(&rules.zone(name).map_or_else(new_id, |it| it.id.clone()), name, shape)
+    };
+    Ok(shapes.iter().enumerate().map(save).collect())
 }
 
 /// For the log: how large an outline is, and where.
@@ -118,21 +137,11 @@ pub async fn put(
 ) -> Result<StatusCode, ApiError> {
     check_name(&name)?;
     let shape = Shape::try_from(json).map_err(ApiError::bad_request)?;
-    let now_ms = dispatch.service.stamp_ms().await?;
-    let logged = Change::new(caller.name, now_ms, "zone.saved", &name);
-    let logged = logged.with(in_words(&shape));
+    let logged = Change::new(caller.name, 0, "zone.saved", &name).with(in_words(&shape));
     let shapes = BTreeMap::from([(name, shape)]);
     let was = |rules: &Rules| outlines(rules, shapes.keys());
-    super::change(&dispatch, logged, was, |rules| save(rules, &shapes, now_ms)).await?;
+    super::change(&dispatch, logged, was, |rules| save(rules, &shapes)).await?;
     Ok(StatusCode::NO_CONTENT)
-}
-
-/// The change to the weights, if they name this zone.
-fn replace_risk_zone(rules: &Rules, old: &str, new: Option<&String>) -> Option<RecordChange> {
-    let mut weights = rules.weights.clone();
-    weights.risk_zones.take(old)?;
-    weights.risk_zones.extend(new.cloned());
-    Some(store::put(weights::KEY, &weights))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -141,42 +150,21 @@ pub struct ZoneChange {
     name: String,
 }
 
-/// The changes that rename a zone and all that names it, but for webhooks.
 pub(super) fn renaming(
     rules: &Rules,
     old: &str,
-    new: &String,
+    new: &str,
 ) -> convoy_service::Result<Vec<RecordChange>> {
     let zone = rules.zone(old).ok_or_else(|| unknown(old))?;
     if rules.zone(new).is_some() {
         return Err(ServiceError::Rejected(format!("there is a zone named {new:?}")));
     }
-    let mut changes = vec![
-        rules.guard(),
-        store::remove(format!("{PREFIX}{old}")),
-        store::put(format!("{PREFIX}{new}"), &zone.shape),
-    ];
-    for mute in rules.mutes.iter().filter(|mute| mute.zone.as_deref() == Some(old)) {
-        changes.push(store::put(mute.key(), &Mute { zone: Some(new.clone()), ..mute.clone() }));
-    }
-    // The outlines that are left of a deleted zone give up its name. No zone's name holds a tab.
-    let (mut renamed, retired) = (Vec::new(), format!("\t{new}"));
-    let names = [(new.as_str(), retired.as_str()), (old, new.as_str())];
-    for (from, to) in names {
-        for former in rules.former.iter().filter(|former| former.name == from) {
-            changes.push(store::remove(former.key()));
-            renamed.push(Former { name: to.into(), ..former.clone() });
-        }
-    }
-    changes.extend(renamed.iter().map(|former| store::put(former.key(), former)));
-    changes.extend(replace_risk_zone(rules, old, Some(new)));
-    changes.extend(rules.plans.renaming_zones(names));
-    Ok(changes)
+    Ok(vec![storing(&zone.id, new, &zone.shape)])
 }
 
 /// Rename a zone
 ///
-/// Its mutes, the webhooks that filter by it and the zones of risk follow.
+/// Its mutes, its plans, the webhooks that filter by it and the zones of risk follow.
 #[utoipa::path(patch, path = "/v1/zones/{name}", operation_id = "rename_zone", tag = "zones",
     params(("name" = String, Path)), request_body = ZoneChange,
     responses(
@@ -191,36 +179,28 @@ pub async fn patch(
     JsonBody(ZoneChange { name: new }): JsonBody<ZoneChange>,
 ) -> Result<StatusCode, ApiError> {
     check_name(&new)?;
-    let service = &*dispatch.service;
-    let plan = || async {
-        let mut changes = renaming(&*dispatch.rules.current(service).await?, &old, &new)?;
-        changes.extend(endpoints::renaming_zone(service, &old, &new).await?);
-        Ok((changes, String::new(), ()))
-    };
-    let logged = Change::new(caller.name, service.stamp_ms().await?, "zone.renamed", &old);
-    store::change(service, &logged.with(format!("to {new}")), plan).await?;
-    board::show_own_change(&dispatch).await;
+    let logged = Change::new(caller.name, 0, "zone.renamed", &old).with(format!("to {new}"));
+    super::change(&dispatch, logged, |_| String::new(), |rules| renaming(rules, &old, &new))
+        .await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
-pub(super) fn deleting(
-    rules: &Rules,
-    name: &String,
-    now_ms: Millis,
-) -> convoy_service::Result<Vec<RecordChange>> {
-    let zone = rules.zone(name).ok_or_else(|| unknown(name))?;
-    if let Some(user) = rules.webhook_zones.get(name) {
+pub(super) fn deleting(rules: &Rules, name: &str) -> convoy_service::Result<Vec<RecordChange>> {
+    let id = rules.zone_id(name)?;
+    if let Some(user) = rules.webhook_zones.get(&id) {
         let why = format!("the webhook {user:?} filters by this zone");
         return Err(ServiceError::Rejected(why));
     }
-    if let Some((user, _)) = rules.plans.by_name.iter().find(|it| it.1.zones().any(|it| it == name))
+    if let Some((user, _)) = rules.plans.by_name.iter().find(|it| it.1.zones().any(|it| *it == id))
     {
         return Err(ServiceError::Rejected(format!("the plan {user:?} names this zone")));
     }
-    let mutes = rules.mutes.iter().filter(|mute| mute.zone.as_ref() == Some(name));
-    let keys = mutes.map(|mute| mute.key()).chain([format!("{PREFIX}{name}")]);
-    let mut changes = former::keep(rules, [zone].into_iter(), now_ms);
-    changes.extend(keys.map(store::remove).chain(replace_risk_zone(rules, name, None)));
+    let mutes = rules.mutes.iter().filter(|mute| mute.zone.as_ref() == Some(&id));
+    let mut changes = Vec::from_iter(mutes.map(Mute::key).chain([key(&id)]).map(store::remove));
+    let mut weights = rules.weights.clone();
+    if weights.risk_zones.remove(&id) {
+        changes.push(store::put(weights::KEY, &weights));
+    }
     Ok(changes)
 }
 
@@ -238,39 +218,15 @@ pub async fn delete(
     Named(name): Named,
 ) -> Result<StatusCode, ApiError> {
     let now_ms = dispatch.service.stamp_ms().await?;
-    let plan = |rules: &Rules| deleting(rules, &name, now_ms);
+    let plan = |rules: &Rules| deleting(rules, &name);
     let logged = Change::new(caller.name, now_ms, "zone.deleted", &name);
     let was = |rules: &Rules| {
-        let holds = |it: &Mute| it.zone.as_ref() == Some(&name) && !it.is_over(stamp(now_ms));
+        let id = rules.zone_id(&name).unwrap_or_default();
+        let holds = |it: &Mute| it.zone.as_ref() == Some(&id) && !it.is_over(stamp(now_ms));
         let muted = if rules.mutes.iter().any(holds) { ", muted" } else { "" };
-        let risk = if rules.weights.risk_zones.contains(&name) { ", a zone of risk" } else { "" };
+        let risk = if rules.weights.risk_zones.contains(&id) { ", a zone of risk" } else { "" };
         outlines(rules, [&name]) + muted + risk
     };
     super::change(&dispatch, logged, was, plan).await?;
     Ok(StatusCode::NO_CONTENT)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::testing::*;
-
-    #[test]
-    fn a_zone_that_takes_the_name_of_a_deleted_one_keeps_its_own_past() {
-        let (rules, mute_ms) = (rules(vec![mute(0..9, Vec::new())]), 100_000);
-        let shape = rules.zones[0].shape.clone();
-        let deleted = Former { name: "yard".into(), shape, muted: Vec::new(), until_ms: 900_000 };
-        let mut records = BTreeMap::from([(deleted.key(), Some(store::to_bytes(&deleted).into()))]);
-        let changes = renaming(&rules.with_former(vec![deleted]), "depot", &"yard".into()).unwrap();
-        records.extend(changes.into_iter().map(|change| (change.key, change.value)));
-        let under = |prefix| {
-            let found = records.iter().filter(move |it| it.0.starts_with(prefix));
-            found.filter_map(|it| it.1.as_deref())
-        };
-        let shapes = under(PREFIX).map(|it| ("yard".into(), store::from_bytes(it).unwrap()));
-        let mutes = under(super::super::mutes::PREFIX).filter_map(store::from_bytes).collect();
-        let former = under(former::PREFIX).filter_map(store::from_bytes).collect();
-        let renamed = Rules::new(2, shapes.collect(), mutes).with_former(former);
-        assert!(renamed.mutes_places(at(DEPOT), at(DEPOT), mute_ms));
-    }
 }

@@ -6,7 +6,6 @@
 
 mod differences;
 pub mod endpoints;
-pub mod former;
 mod patch;
 mod replaced;
 mod rows;
@@ -14,8 +13,9 @@ mod save;
 pub mod setters;
 #[cfg(test)]
 mod tests;
+mod undo;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -29,6 +29,7 @@ use utoipa::ToSchema;
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::undo::Undo;
 use crate::store;
 
 const BUCKETS: usize = 256;
@@ -57,11 +58,22 @@ impl utoipa::PartialSchema for Tag {
 
 impl ToSchema for Tag {}
 
-#[derive(Clone, Debug, PartialEq)]
-enum Pick {
+/// A tag, however it is spelt.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Pick {
     Watched,
     Owner(Phrase),
     Cargo(Phrase),
+}
+
+impl Pick {
+    pub fn owner(word: &str) -> Option<Self> {
+        (!word.is_empty()).then(|| Self::Owner(Phrase::new(word)))
+    }
+
+    pub fn cargo(word: &str) -> Option<Self> {
+        (!word.is_empty()).then(|| Self::Cargo(Phrase::new(word)))
+    }
 }
 
 impl TryFrom<String> for Tag {
@@ -103,6 +115,10 @@ pub struct Tagged<'a> {
 }
 
 impl Tag {
+    pub fn pick(&self) -> &Pick {
+        &self.1
+    }
+
     pub fn picks(&self, tags: convoy_triage::Tags) -> bool {
         match &self.1 {
             Pick::Watched => tags.watched,
@@ -177,9 +193,30 @@ impl Bucket {
         Tagged::new(owner, cargo, self.flags[index])
     }
 
+    fn find(&self, vehicle: &str) -> Option<Tagged<'_>> {
+        Some(self.row(self.vehicles.binary_search_by(|it| it.as_str().cmp(vehicle)).ok()?))
+    }
+
     fn get(&self, vehicle: &str) -> Tagged<'_> {
-        let index = self.vehicles.binary_search_by(|it| it.as_str().cmp(vehicle));
-        index.map(|it| self.row(it)).unwrap_or_default()
+        self.find(vehicle).unwrap_or_default()
+    }
+
+    /// Those that have one of some tags.
+    fn picked(&self, picks: &HashSet<Pick>) -> Vec<Vehicle> {
+        let picks_watched = picks.contains(&Pick::Watched);
+        let picks_words = picks.len() > usize::from(picks_watched);
+        // Each word is folded once, however many have it.
+        let [owners, cargoes] = [Pick::owner, Pick::cargo].map(|pick_of| {
+            let is_picked =
+                |word| picks_words && pick_of(word).is_some_and(|it| picks.contains(&it));
+            Vec::from_iter(self.words.iter().map(|it| is_picked(it)))
+        });
+        let is_picked = |index: &usize| {
+            (picks_watched && self.flags[*index] & setters::WATCHED != 0)
+                || owners[self.owners[*index] as usize]
+                || cargoes[self.cargoes[*index] as usize]
+        };
+        (0..self.vehicles.len()).filter(is_picked).map(|it| self.vehicles[it].clone()).collect()
     }
 
     fn rows(&self) -> impl Iterator<Item = (&Vehicle, Tagged<'_>)> {
@@ -208,7 +245,7 @@ fn key(bucket: usize) -> String {
     format!("{PREFIX}{bucket:03}")
 }
 
-fn bucket_of(vehicle: &str) -> usize {
+pub fn bucket_of(vehicle: &str) -> usize {
     (xxh3_64(vehicle.as_bytes()) % BUCKETS as u64) as usize
 }
 
@@ -246,6 +283,11 @@ impl Tags {
 
     pub fn watched(&self) -> impl Iterator<Item = &Vehicle> {
         self.buckets.iter().flat_map(|(_, bucket)| bucket.watched())
+    }
+
+    /// Those that have one of some tags.
+    pub fn picked(&self, picks: &HashSet<Pick>) -> Vec<Vehicle> {
+        self.buckets.iter().flat_map(|(_, bucket)| bucket.picked(picks)).collect()
     }
 
     /// How many vehicles have any tag, and how many are watched.
@@ -337,6 +379,14 @@ impl Tags {
     #[cfg(test)]
     pub fn from_csv(csv: &str) -> Self {
         Self::from_file(csv.as_bytes()).unwrap()
+    }
+
+    /// The changes for a file, in the form that the ledger of inputs has.
+    #[cfg(test)]
+    pub fn editing(&self, csv: &str) -> Vec<convoy_service::RecordChange> {
+        let new = self.edited(&rows::read_csv(csv.as_bytes()).unwrap(), 0..BUCKETS).unwrap();
+        let changed = (0..BUCKETS).filter(|it| new.changes_of(*it) != self.changes_of(*it));
+        new.changes_since(self).chain(changed.map(|it| self.keeping(it, &new))).collect()
     }
 
     /// Saves a file as a request does.

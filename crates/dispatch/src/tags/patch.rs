@@ -1,7 +1,7 @@
 //! Rows that replace some of a bucket's, so that a small edit stores little.
 //!
 //! A patch is a table like a bucket, in which a row without tags removes its vehicle. It has three uses:
-//! a bucket's recent rows are a record beside it, a pin holds the rows that an edit replaced, and the
+//! a bucket's recent rows are a record beside it, the past keeps the rows that an edit replaced, and the
 //! ledger of inputs holds the rows that have changed between two slices.
 
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use convoy_core::Vehicle;
 use convoy_service::{RecordChange, Result, Service, ServiceError};
 use serde::{Deserialize, Serialize};
 
-use super::{BUCKETS, Bucket, Tagged, Tags, key};
+use super::{BUCKETS, Bucket, Pick, Tag, Tagged, Tags, bucket_of, key};
 use crate::store;
 
 /// Follows the bucket's number in the key of a patch.
@@ -28,12 +28,18 @@ struct Recent {
     packed: Bytes,
 }
 
-fn patch_key(number: usize) -> String {
+pub(super) fn patch_key(number: usize) -> String {
     format!("{}{MARK}", key(number))
 }
 
+/// The bucket's number in what follows [`super::PREFIX`], and whether the record is a patch.
+pub(super) fn parse_name(name: &str) -> Option<(usize, bool)> {
+    let number = name.split(MARK).next()?.parse().ok().filter(|it| *it < BUCKETS)?;
+    Some((number, name.contains(MARK)))
+}
+
 impl Bucket {
-    fn patch<'a>(&'a self, vehicles: impl IntoIterator<Item = &'a Vehicle>) -> Bytes {
+    pub(super) fn patch<'a>(&'a self, vehicles: impl IntoIterator<Item = &'a Vehicle>) -> Bytes {
         Self::from_rows(vehicles.into_iter().map(|it| (it, self.get(it)))).pack()
     }
 
@@ -101,15 +107,38 @@ impl Tags {
         let packed = record.and_then(store::from_bytes::<Bytes>);
         let rows = packed.and_then(|it| Bucket::unpack(&it)).unwrap_or_default();
         self.buckets.resize(BUCKETS, Default::default());
-        let number = name.split(MARK).next().and_then(|it| it.parse::<usize>().ok());
-        let Some((_, bucket)) = number.and_then(|it| self.buckets.get_mut(it)) else { return };
-        *bucket = Arc::new(if name.contains(MARK) {
+        let Some((number, is_patch)) = parse_name(name) else { return };
+        let bucket = &mut self.buckets[number].1;
+        *bucket = Arc::new(if is_patch {
             let is_recent = rows.vehicles.iter().all(|it| bucket.recent.binary_search(it).is_ok());
             let base = if is_recent { bucket.base } else { NO_BASE };
             Bucket { base, recent: bucket.recent.clone(), ..bucket.patched(&rows) }
         } else {
             Bucket { base: NO_BASE, ..rows }
         });
+    }
+
+    /// These tags, but with some vehicles having or lacking some tags.
+    pub fn with(&self, edits: Vec<(&Vehicle, &Tag, bool)>) -> Self {
+        let mut patches = BTreeMap::<usize, BTreeMap<_, _>>::new();
+        for (vehicle, tag, has) in edits {
+            let rows = patches.entry(bucket_of(vehicle)).or_default();
+            let row = rows.entry(vehicle).or_insert_with(|| self.of(vehicle));
+            let word = tag.0.split_once(':').filter(|_| has).map_or("", |it| it.1);
+            match tag.pick() {
+                _ if row.has(tag) == has => {}
+                Pick::Watched => row.watched = has,
+                Pick::Owner(_) => row.owner = word,
+                Pick::Cargo(_) => row.cargo = word,
+            }
+        }
+        let mut tags = self.clone();
+        tags.buckets.resize(BUCKETS, Default::default());
+        for (number, rows) in patches {
+            let patch = Bucket::from_rows(rows.into_iter());
+            tags.buckets[number].1 = Arc::new(self.bucket(number).patched(&patch));
+        }
+        tags
     }
 
     /// The patches that lead from other tags to these.

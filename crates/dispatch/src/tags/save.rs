@@ -8,11 +8,10 @@ use std::sync::atomic::Ordering;
 use convoy_api::{Change, Quota, Tenant};
 use convoy_service::{RecordChange, Result, Service, ServiceError};
 
-use super::former::{self, Changes};
 use super::rows::Edits;
 use super::{BUCKETS, HEAD_KEY, Tags, VEHICLES_MAX, WATCHED_MAX, differences};
 use crate::console::writes;
-use crate::triage::pins;
+use crate::rules::room;
 use crate::{Dispatch, store};
 
 /// A commit ends with the bucket that takes it past this, so that no alert waits long behind it.
@@ -29,10 +28,8 @@ struct Part {
     /// The buckets that it covers, and those of them that change.
     span: std::ops::Range<usize>,
     changed: Vec<usize>,
+    /// With the requests to keep what they replace.
     records: Vec<RecordChange>,
-    /// The patches that lead back.
-    undoing: Vec<RecordChange>,
-    former: Changes,
     logged: Change,
 }
 
@@ -42,31 +39,24 @@ fn bytes_of(records: &[RecordChange]) -> usize {
 
 impl Part {
     /// Brings buckets from `old` to `new`, from `first` on, until that has taken so many bytes.
-    fn new(
-        [old, new]: [Arc<Tags>; 2],
-        (first, bytes_max): (usize, usize),
-        mut former: Changes,
-        logged: Change,
-    ) -> Self {
+    fn new([old, new]: [Arc<Tags>; 2], (first, bytes_max): (usize, usize), logged: Change) -> Self {
         let (mut after, mut span, mut bytes) = (Tags::clone(&old), first..first, 0);
-        let (mut changed, mut records, mut undoing) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut changed, mut records) = (Vec::new(), Vec::new());
         after.buckets.resize(BUCKETS, Default::default());
         while span.end < BUCKETS && bytes < bytes_max {
             let number = span.end;
             span.end += 1;
             if new.buckets[number].0 != after.buckets[number].0 {
-                let without = after.clone();
                 after.buckets[number] = new.buckets[number].clone();
-                let forth = new.buckets[number].1.records(number);
-                let back = Vec::from_iter(without.changes_since(&after));
-                bytes += bytes_of(&forth).max(bytes_of(&back)) + former.add(&old, &new, number);
+                let mut of_bucket = new.buckets[number].1.records(number);
+                of_bucket.push(old.keeping(number, &new));
+                bytes += bytes_of(&of_bucket);
                 changed.push(number);
-                records.extend(forth);
-                undoing.extend(back);
+                records.extend(of_bucket);
             }
         }
         let logged = differences::tell(logged, &old, &new, &changed);
-        Self { before: old, after, span, changed, records, undoing, former, logged }
+        Self { before: old, after, span, changed, records, logged }
     }
 
     /// Returns `false` if somebody has changed one of its buckets meanwhile.
@@ -83,11 +73,7 @@ impl Part {
                 }
                 counts[number] = self.after.changes_of(number);
             }
-            let (at_ms, mut changes) = tokio::try_join!(
-                service.stamp_ms(),
-                pins::of_tags(service, version, &self.undoing)
-            )?;
-            changes.extend(self.records.iter().cloned().chain(self.former.record(version, at_ms)));
+            let (at_ms, mut changes) = (service.stamp_ms().await?, self.records.clone());
             changes.push(store::swap(HEAD_KEY, version, &counts));
             let changes = if self.span.end == BUCKETS { writes::bind(changes)? } else { changes };
             let logged = Change { at_ms, ..self.logged.clone() };
@@ -144,7 +130,7 @@ pub async fn save(
 ) -> Result<Arc<Tags>> {
     let service = &*dispatch.service;
     let rules = dispatch.rules.current(service).await?;
-    let (needed, mut stored) = (former::needed(service, &rules).await?, rules.tags.clone());
+    let (mut stored, past) = (rules.tags.clone(), rules.past.clone());
     drop(rules);
     let (mut goal, mut stale) = (stored.clone(), Vec::from_iter(0..BUCKETS));
     let (mut next, mut clashes) = (0, 0);
@@ -156,9 +142,13 @@ pub async fn save(
         }
         // After a clash it takes one bucket alone, which leaves others the least time to come between.
         let extent = (next, if clashes == 0 { COMMIT_BYTES } else { 1 });
-        let (tags, former) = ([stored.clone(), goal.clone()], Changes::new(&needed));
+        let tags = [stored.clone(), goal.clone()];
         let logged = Change::new(by.clone(), 0, "tags.saved", "");
-        let part = dispatch.bulk.run(move || Part::new(tags, extent, former, logged)).await;
+        let part = dispatch.bulk.run(move || Part::new(tags, extent, logged)).await;
+        if next == 0 {
+            // Only here, so that a file is not refused halfway.
+            room::check(dispatch, &past, &part.logged, bytes_of(&part.records))?;
+        }
         match part.commit(service).await? {
             true => (stored, next, clashes) = (Arc::new(part.after), part.span.end, 0),
             false => clashes += 1,
@@ -168,6 +158,6 @@ pub async fn save(
         stale = (0..BUCKETS).filter(|it| newer.changes_of(*it) != stored.changes_of(*it)).collect();
         stored = newer;
     }
-    dispatch.rules.adopt_tags(stored.clone()).await;
+    dispatch.rules.adopt_tags(service, stored.clone()).await;
     Ok(stored)
 }

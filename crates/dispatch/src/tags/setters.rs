@@ -5,7 +5,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::rows::Row;
-use super::{Pick, Tag, Tagged};
+use super::{Pick, Tagged};
 
 /// Bits of a byte whose lowest says whether the vehicle is watched. Release 0.6.0 stored only that
 /// one, and let a tenant change all its vehicles' tags, so those tags count as the tenant's.
@@ -59,8 +59,8 @@ impl<'a> Tagged<'a> {
     }
 
     /// Whether a tenant is known to have set the tag of this kind.
-    pub fn is_declared(&self, tag: &Tag) -> bool {
-        self.setters.has(match tag.1 {
+    pub fn is_declared(&self, pick: &Pick) -> bool {
+        self.setters.has(match pick {
             Pick::Watched => WATCH_BY_TENANT,
             Pick::Owner(_) => OWNER_BY_TENANT,
             Pick::Cargo(_) => CARGO_BY_TENANT,

@@ -1,7 +1,8 @@
-//! What is stored, pinned and entered of the tags always gives them back.
+//! What is stored, kept and entered of the tags always gives them back.
 
 use std::collections::BTreeMap;
 
+use convoy_core::Settings;
 use rand::prelude::*;
 
 use super::*;
@@ -51,7 +52,11 @@ async fn nodes_and_the_ledger_of_inputs_have_each_slices_tags_whenever_triage_st
             let rules = told.of(slice).rules;
             for vehicle in &fleet {
                 let cargo = cargoes.get(vehicle).map_or("", |it| it);
-                assert_eq!(rules.words(vehicle)[1], cargo, "{vehicle} in {slice}, seed {seed}");
+                assert_eq!(
+                    rules.at(Settings::default().close_of(slice)).tags(vehicle).cargo,
+                    cargo,
+                    "{vehicle} in {slice}, seed {seed}"
+                );
             }
         }
     }
@@ -71,7 +76,7 @@ fn of_the_tags_of_release_0_6_0_a_tenant_may_change_all() {
     };
     assert_eq!(["cargo", "watched"].map(may_remove), [true, true]);
     for tag in ["cargo:copper", "watched"] {
-        assert!(!tags.of("acme::truck").is_declared(&tag.to_owned().try_into().unwrap()));
+        assert!(!tags.of("acme::truck").is_declared(Tag::try_from(tag.to_owned()).unwrap().pick()));
     }
 }
 
@@ -92,7 +97,7 @@ fn a_tag_is_declared_from_when_a_tenant_sets_it_until_another_does() {
         let edits = if row.starts_with("acme") { edits } else { edits.of_tenant(&acme).unwrap() };
         tags = tags.edited(&edits, 0..BUCKETS).unwrap();
         assert_eq!(
-            kinds.each_ref().map(|it| tags.of("acme::truck").is_declared(it)),
+            kinds.each_ref().map(|it| tags.of("acme::truck").is_declared(it.pick())),
             owed,
             "{row}"
         );

@@ -20,7 +20,6 @@ use super::entries::Note;
 use super::inputs::Recorder;
 use super::intake::Witness;
 use super::meetings::{Meeting, Meetings};
-use super::pins::Pins;
 use super::{RETRY_GAP, alarms, departures, legacy, lost_groups};
 use crate::board::{self, Board};
 use crate::ledger::{self, hour_of};
@@ -158,12 +157,12 @@ impl Driver {
         let (began, charter) = (Instant::now(), service.charter()?);
         let (status, rules) = tokio::try_join!(service.status(), dispatch.rules.current(service))?;
         self.witness.see(&status);
-        let pins = Arc::new(Pins::load(service).await?);
-        let through = page.through.min(entered).min(pins.hold_through(after + 1));
-        let rules = self.rules_from(charter.settings, after + 1, rules, pins.clone()).await;
+        let through = page.through.min(entered);
+        self.note_rules(charter.settings, after + 1, rules.clone()).await;
 
         let (mut slices, mut found) = (page.slices.into_iter().peekable(), Vec::new());
-        let watches = rules.tags.watched().next().is_some() || !rules.plans.by_name.is_empty();
+        let ruled_ms = super::rules_needed_ms(&charter.settings, after + 1);
+        let watches = rules.may_guard_after(ruled_ms);
         while machine.slice() < through {
             // A cluster that has been stopped for months publishes millions of empty slices.
             let empty = slices.peek().map_or(through, |it| through.min(it.slice - 1));
@@ -173,6 +172,9 @@ impl Driver {
             let needs_fixes = watches || machine.is_guarding();
             let empty = if needs_fixes { self.empty_through.min(Some(empty)) } else { Some(empty) };
             // New rules may begin the guard of a vehicle that is dark, so their first slice is taken.
+            let changes = rules.past.after(charter.settings.close_of(machine.slice()));
+            let unchanged = changes.first().map(|it| charter.settings.closed_at(it.until_ms - 1));
+            let empty = empty.map(|it| it.min(unchanged.unwrap_or(it)));
             let empty = empty.filter(|_| machine.slice() > after);
             match empty.filter(|it| *it > machine.slice() + 1) {
                 Some(last) if machine.is_idle(&charter.settings) => {
@@ -211,8 +213,7 @@ impl Driver {
                 break;
             }
         }
-        let mut changes = Vec::from_iter(pins.release(machine.slice()));
-        changes.extend(self.alarms.save());
+        let mut changes = Vec::from_iter(self.alarms.save());
         changes.extend(self.lost.expire(status.retained_from));
         // Boards may have taken an hour that is long past for one that has nothing more for them.
         let raised = found.iter().filter(|it| it.raises());
@@ -231,24 +232,14 @@ impl Driver {
         Some(slice) <= self.empty_through && self.witness.has_missed(slice)
     }
 
-    /// The rules of a slice, which it notes for the ledger of inputs.
-    async fn rules_from(
-        &mut self,
-        settings: Settings,
-        slice: Slice,
-        today: Arc<Rules>,
-        pins: Arc<Pins>,
-    ) -> Arc<Rules> {
+    /// Notes the rules from a slice on, for the ledger of inputs.
+    async fn note_rules(&mut self, settings: Settings, slice: Slice, rules: Arc<Rules>) {
         let mut inputs = std::mem::take(&mut self.inputs);
         let work = move || {
-            let revision = (today.version, today.tags.version, pins.hold_through(slice));
-            let rules = pins.rules_of(slice, today);
-            inputs.rules(&settings, slice, rules.clone(), revision);
-            (inputs, rules)
+            inputs.rules(&settings, slice, rules);
+            inputs
         };
-        let rules;
-        (self.inputs, rules) = self.dispatch.ranking.run(work).await;
-        rules
+        self.inputs = self.dispatch.ranking.run(work).await;
     }
 
     async fn take(

@@ -21,9 +21,9 @@ use crate::{Shared, store};
 
 const PAGE_ENTRIES: usize = 256;
 
-/// Rules with the same revision are the same: the versions of the rules and of the tags, and the last
-/// slice for which they are pinned.
-pub type Revision = (u64, u64, Slice);
+/// Rules with the same revision are the same: the versions of the rules and of the tags. Release 0.6.1
+/// had a slice besides, which was never 0.
+type Revision = (u64, u64, Slice);
 
 /// What a successor is told of the rules with which the ledger ends.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -48,9 +48,9 @@ type Hearing = (Intake, BTreeSet<Vehicle>);
 enum Input {
     /// It also replaces those for later slices, which a coordinator entered and never committed.
     Intake(Hearing),
-    /// Removes all rules. A whole set follows.
+    /// Removes all of today's rules. A whole set follows.
     Reset,
-    /// A record of the rules or its removal, or a patch of tags.
+    /// A record of the rules or its removal, a patch of tags, or a record of the past.
     Record(String, Option<Bytes>),
     /// Like `Reset`, but the tags stay.
     ResetButTags,
@@ -74,7 +74,9 @@ impl Recorder {
         self.entries.push(ledger::entry(hour_of(settings, from), String::new(), &(from, input)));
     }
 
-    pub fn rules(&mut self, settings: &Settings, from: Slice, rules: Arc<Rules>, of: Revision) {
+    /// They may have changes from after that slice, since their past undoes those.
+    pub fn rules(&mut self, settings: &Settings, from: Slice, rules: Arc<Rules>) {
+        let of = (rules.version, rules.tags.version, 0);
         let before = self.rules.replace(rules.clone());
         let ending = Ending { revision: Some(of), bases: rules.tags.bases() };
         let Ending { revision, bases } = std::mem::replace(&mut self.ending, ending);
@@ -92,8 +94,13 @@ impl Recorder {
             }
         };
         let tags = tags.into_iter().map(|it| (it.key, it.value));
-        for (key, value) in rules.changes_since(&before.unwrap_or_default()).into_iter().chain(tags)
-        {
+        // The rules that were entered last came with all the past up to their own changes.
+        let entered = revision.map(|(of_rules, of_tags, _)| of_rules.max(of_tags));
+        let undos = rules.past.after(super::rules_needed_ms(settings, from)).iter();
+        let undos = undos.filter(|it| Some(it.version) > entered);
+        let undos = Vec::from_iter(undos.map(|it| (it.key.clone(), Some(it.value.clone()))));
+        let records = rules.changes_since(&before.unwrap_or_default());
+        for (key, value) in records.into_iter().chain(tags).chain(undos) {
             self.enter(settings, from, Input::Record(key, value));
         }
     }
@@ -178,12 +185,13 @@ impl TriageInputs {
         while let Some((_, input)) = self.waiting.pop_front_if(|it| it.0 <= slice) {
             match input {
                 Input::Record(key, value) => changes.push((key, value)),
-                Input::ResetButTags => {
-                    let mut rules = Rules::default();
-                    rules.tags = self.rules.changed(changes.drain(..)).tags;
+                reset => {
+                    let mut rules = self.rules.changed(changes.drain(..)).cleared();
+                    if matches!(reset, Input::Reset) {
+                        rules.tags = Arc::default();
+                    }
                     self.rules = Arc::new(rules);
                 }
-                _ => (self.rules, changes) = Default::default(),
             }
         }
         if !changes.is_empty() {

@@ -16,7 +16,6 @@ mod intake;
 pub mod legacy;
 pub mod lost_groups;
 mod meetings;
-pub mod pins;
 pub mod ranking;
 #[cfg(test)]
 pub mod simulated;
@@ -27,8 +26,8 @@ pub mod weights;
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_core::Slice;
-use convoy_service::{Report, Result};
+use convoy_core::{Millis, Settings, Slice};
+use convoy_service::{ClusterStatus, Report, Result, Service};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -37,6 +36,8 @@ use self::driver::Driver;
 pub use self::driver::first_cursor;
 use crate::Dispatch;
 
+/// An alarm that is at most this late is sure to find the rules of its time.
+const ALARM_DELAY_MS: Millis = 60_000;
 const IDLE_GAP: Duration = Duration::from_secs(1);
 const RETRY_GAP: Duration = Duration::from_millis(200);
 /// Triage has stopped if it has left this many slices, and finished none for [`STOPPED_AFTER`].
@@ -55,6 +56,18 @@ impl Shared {
     pub async fn reach(&self, slice: Slice) -> Slice {
         *self.done.subscribe().wait_for(|done| *done >= slice).await.expect("the sender is here")
     }
+}
+
+/// The rules of earlier times have no bearing on a slice.
+pub fn rules_needed_ms(settings: &Settings, slice: Slice) -> Millis {
+    settings.start_of(slice) - convoy_triage::IN_DOUBT_MS - ALARM_DELAY_MS
+}
+
+/// The same for all the slices that triage has yet to take.
+pub async fn rules_needed_from_ms(service: &dyn Service, status: &ClusterStatus) -> Result<Millis> {
+    let done = checkpoint::span(service).await?.map(|it| *it.end());
+    let done = done.unwrap_or_else(|| driver::first_cursor(status, None));
+    Ok(rules_needed_ms(&status.charter.settings, done + 1))
 }
 
 /// When triage began or last came further, and why it has failed since.

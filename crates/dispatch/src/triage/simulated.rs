@@ -85,6 +85,15 @@ async fn inflict(cluster: &Cluster, duties: &mut [JoinSet<()>], seed: u64) {
 
 /// What one process makes of a cluster's saved fixes and events.
 pub async fn replay(service: &dyn Service, last: Slice) -> Vec<Entry> {
+    replay_by(service, last, None).await
+}
+
+/// The same by other rules than its own, if they are given.
+pub async fn replay_by(
+    service: &dyn Service,
+    last: Slice,
+    rules: Option<Arc<dyn convoy_triage::Rules>>,
+) -> Vec<Entry> {
     let (charter, mut told) = (service.charter().unwrap(), TriageInputs::default());
     while told.add(&inputs::page(service, told.after()).await.unwrap()).unwrap() {}
     let settings = charter.settings;
@@ -103,7 +112,9 @@ pub async fn replay(service: &dyn Service, last: Slice) -> Vec<Entry> {
         let page = service.feed(Some(slice - 1), Duration::ZERO).await.unwrap();
         let events: Arc<SliceEvents> =
             page.slices.into_iter().find(|it| it.slice == slice).unwrap_or_default();
-        entries.extend(triage.take_under(settings, told.of(slice), &events.events));
+        let mut conditions = told.of(slice);
+        conditions.rules = rules.clone().unwrap_or(conditions.rules);
+        entries.extend(triage.take_under(settings, conditions, &events.events));
     }
     assert_eq!(triage.alarm_fault(), None);
     entries

@@ -3,12 +3,26 @@
 use axum::Json;
 use axum::http::StatusCode;
 use convoy_api::{Allowed, ApiError, Change, ErrorBody, JsonBody, scope};
+use convoy_service::RecordChange;
 
-use crate::rules::{self, Rules, zones};
+use crate::rules::{self, Rules};
 use crate::{Shared, store};
 use convoy_triage::Weights;
 
 pub const KEY: &str = "priorities";
+
+/// Today's, with the zones' names.
+fn shown(rules: &Rules) -> Weights {
+    let risk_zones = rules.weights.risk_zones.iter().map(|it| rules.name_of(it)).collect();
+    Weights { risk_zones, ..rules.weights.clone() }
+}
+
+/// `weights` has the zones' names.
+pub fn saving(rules: &Rules, weights: &Weights) -> convoy_service::Result<Vec<RecordChange>> {
+    let risk_zones = weights.risk_zones.iter().map(|it| rules.zone_id(it));
+    let risk_zones = risk_zones.collect::<Result<_, _>>()?;
+    Ok(vec![store::put(KEY, &Weights { risk_zones, ..weights.clone() })])
+}
 
 fn in_words(weights: &Weights) -> String {
     let (mut shown, zones) = (serde_json::json!(weights), &weights.risk_zones);
@@ -20,7 +34,7 @@ fn in_words(weights: &Weights) -> String {
 #[utoipa::path(get, path = "/v1/priorities", operation_id = "priorities", tag = "incidents",
     responses((status = 200, description = "Those in force", body = Weights)))]
 pub async fn get(_: Allowed<scope::Read>, dispatch: Shared) -> Result<Json<Weights>, ApiError> {
-    Ok(Json(dispatch.rules.current(&*dispatch.service).await?.weights.clone()))
+    Ok(Json(shown(&*dispatch.rules.current(&*dispatch.service).await?)))
 }
 
 /// Set the weights of the reasons for priority
@@ -38,15 +52,9 @@ pub async fn put(
     JsonBody(weights): JsonBody<Weights>,
 ) -> Result<StatusCode, ApiError> {
     weights.check().map_err(ApiError::bad_request)?;
-    let plan = |rules: &Rules| {
-        for zone in &weights.risk_zones {
-            rules.zone(zone).ok_or_else(|| zones::unknown(zone))?;
-        }
-        Ok(vec![store::put(KEY, &weights)])
-    };
-    let logged =
-        Change::new(caller.name, dispatch.service.stamp_ms().await?, "priorities.saved", "");
-    let was = |rules: &Rules| in_words(&rules.weights);
+    let plan = |rules: &Rules| saving(rules, &weights);
+    let logged = Change::new(caller.name, 0, "priorities.saved", "");
+    let was = |rules: &Rules| in_words(&shown(rules));
     rules::change(&dispatch, logged.with(in_words(&weights)), was, plan).await?;
     Ok(StatusCode::NO_CONTENT)
 }

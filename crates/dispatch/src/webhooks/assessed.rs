@@ -147,17 +147,10 @@ mod tests {
             Latest::from([((&id("a")).into(), assessment("a", 9, DEPOT, DEPOT).into())]);
         let later = Assessment { raised: 10, ..assessment("a", 12, ROAD, ROAD) };
         date_back(&mut assessed, [&later].into_iter(), 10);
-        let (filter, past, settings) = Default::default();
-        let (filter, past, rules, assessed) = (&filter, &past, &rules(Vec::new()), &assessed);
-        let judge = Judge {
-            filter,
-            rules,
-            past,
-            settings,
-            slice: 10,
-            assessed,
-            before: &Roster::default(),
-        };
+        let (filter, settings) = Default::default();
+        let (filter, rules, assessed) = (&filter, &rules(Vec::new()), &assessed);
+        let judge =
+            Judge { filter, rules, settings, slice: 10, assessed, before: &Roster::default() };
         let events = SliceEvents { slice: 10, events: vec![turns("a", Stationary, Convoy, ROAD)] };
         assert_eq!(Memory::default().take(&judge, &events, 0, None).len(), 1);
     }

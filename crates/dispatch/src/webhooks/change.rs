@@ -17,7 +17,7 @@ use super::policy::Filter;
 use super::send::{Sender, is_loopback, new_secret};
 use super::{lane, state, trial};
 use crate::input::{Named, check_length, check_name};
-use crate::rules::zones;
+use crate::rules::Rules;
 use crate::tags::Tag;
 use crate::{Dispatch, Shared, store};
 use convoy_triage::IncidentKind;
@@ -174,8 +174,8 @@ impl WebhookChange {
 }
 
 /// For the log, which gets neither the URL nor the secret.
-fn in_words(endpoint: &Endpoint) -> String {
-    format!("filter {}", serde_json::json!(endpoint.filter))
+fn in_words(endpoint: &Endpoint, rules: &Rules) -> String {
+    format!("filter {}", serde_json::json!(endpoint.filter.shown(rules)))
 }
 
 pub(super) fn check_url(url: &str, allow_plain_http: bool) -> Result<(), ApiError> {
@@ -250,15 +250,16 @@ async fn commit(
         let rules = dispatch.rules.current(service).await?;
         let mut others = endpoints::all(service).await?;
         let old = others.iter().position(|it| it.name == name).map(|at| others.remove(at).value);
-        let was = old.as_ref().map(in_words).unwrap_or_default();
+        let was = old.as_ref().map(|it| in_words(it, &rules)).unwrap_or_default();
         let after = change.after.or(old.is_none().then_some(now));
-        let endpoint = change.applied_to(old.or(blank.clone()).ok_or_else(unknown)?);
+        let mut endpoint = change.applied_to(old.or(blank.clone()).ok_or_else(unknown)?);
         if others.len() >= ENDPOINTS_MAX {
             let why = format!("a cluster holds {ENDPOINTS_MAX} webhooks");
             return Err(ServiceError::Rejected(why));
         }
-        for zone in &endpoint.filter.zones {
-            rules.zone(zone).ok_or_else(|| zones::unknown(zone))?;
+        if let Some(names) = &change.filter.zones {
+            endpoint.filter.zones =
+                names.iter().map(|it| rules.zone_id(it)).collect::<Result<_, _>>()?;
         }
         let mut changes = vec![rules.guard(), store::put(format!("{PREFIX}{name}"), &endpoint)];
         let parallel_key = format!("{PARALLEL_PREFIX}{name}");
@@ -350,7 +351,7 @@ pub async fn delete(
         changes.extend(lane::own::forgetting(service, &name).await?);
         changes.extend([PREFIX, PARALLEL_PREFIX].map(|it| store::remove(format!("{it}{name}"))));
         changes.extend([trial::forget(&name), rules.guard()]);
-        Ok((changes, in_words(&old.value), ()))
+        Ok((changes, in_words(&old.value, &rules), ()))
     };
     let logged = Change::new(caller.name, service.stamp_ms().await?, "webhook.deleted", &name);
     store::change(service, &logged, plan).await?;

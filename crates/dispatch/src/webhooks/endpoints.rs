@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use convoy_api::{Allowed, ApiError, scope};
-use convoy_core::Slice;
 use convoy_service::wire::Cursor;
-use convoy_service::{RecordChange, Result, Service, WebhookStatus};
+use convoy_service::{Result, Service, WebhookStatus};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -53,12 +52,6 @@ pub async fn by_zone(service: &dyn Service) -> Result<BTreeMap<String, String>> 
     Ok(uses.collect())
 }
 
-/// The last slice that every endpoint has passed, if there is an endpoint.
-pub async fn rearmost(service: &dyn Service) -> Result<Option<Slice>> {
-    let all = store::all::<Progress>(service, PROGRESS_PREFIX).await?;
-    Ok(all.into_iter().map(|it| it.value.after.through()).min())
-}
-
 /// That of both lanes together.
 async fn progress_of_all(service: &dyn Service) -> Result<Vec<Stored<Progress>>> {
     let mut all = store::all::<Progress>(service, PROGRESS_PREFIX).await?;
@@ -81,26 +74,6 @@ pub async fn statuses(service: &dyn Service) -> Result<Vec<WebhookStatus>> {
         lost_slices: value.lost_slices,
     });
     Ok(statuses.collect())
-}
-
-/// The changes to the endpoints that filter by a zone which is renamed.
-pub async fn renaming_zone(
-    service: &dyn Service,
-    old: &str,
-    new: &str,
-) -> Result<Vec<RecordChange>> {
-    let rename = |Stored { name, mut value, .. }: Stored<Endpoint>| {
-        value.filter.zones.iter().any(|zone| zone == old).then(|| {
-            value
-                .filter
-                .zones
-                .iter_mut()
-                .filter(|zone| *zone == old)
-                .for_each(|zone| *zone = new.into());
-            store::put(format!("{PREFIX}{name}"), &value)
-        })
-    };
-    Ok(all(service).await?.into_iter().filter_map(rename).collect())
 }
 
 #[derive(Serialize, ToSchema)]
@@ -143,13 +116,14 @@ pub async fn list(
     let progress = progress_of_all(service).await?;
     let parallel = store::all::<u8>(service, PARALLEL_PREFIX).await?;
     let trials = store::all::<FailedTrial>(service, trial::PREFIX).await?;
+    let rules = dispatch.rules.current(service).await?;
     let webhooks = endpoints.into_iter().filter_map(|Stored { name, value, .. }| {
         let progress = &progress.iter().find(|it| it.name == name)?.value;
         let trial = trials.iter().find(|it| it.name == name);
         Some(Webhook {
             test_problem: trial.and_then(|it| it.value.problem(&value.url, progress)),
             url: value.url,
-            filter: value.filter,
+            filter: value.filter.shown(&rules),
             has_ca: value.ca.is_some(),
             parallel: parallel.iter().find(|it| it.name == name).map_or(1, |it| it.value),
             after: progress.after,

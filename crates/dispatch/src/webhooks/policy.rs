@@ -21,7 +21,6 @@ use utoipa::ToSchema;
 use super::assessed::{KEPT_SLICES, Latest};
 use super::memory::{Entry, Held, HeldEvent, Memory, Next, Told};
 use crate::rules::Rules;
-use crate::tags::former::Past;
 use crate::tags::{Tag, Tagged};
 use convoy_triage::Ruling;
 use convoy_triage::alarm::Alarm;
@@ -50,6 +49,13 @@ pub struct Filter {
     pub warnings: bool,
 }
 
+impl Filter {
+    /// A stored one has its zones' IDs. This has their names.
+    pub fn shown(&self, rules: &Rules) -> Self {
+        Self { zones: self.zones.iter().map(|it| rules.name_of(it)).collect(), ..self.clone() }
+    }
+}
+
 /// An event to send.
 #[derive(Debug, PartialEq)]
 pub struct Notice {
@@ -66,7 +72,6 @@ pub struct Notice {
 pub struct Judge<'a> {
     pub filter: &'a Filter,
     pub rules: &'a Rules,
-    pub past: &'a Past,
     pub settings: Settings,
     pub slice: Slice,
     pub assessed: &'a Latest,
@@ -91,13 +96,13 @@ pub fn lists(ruling: &Ruling, tag: &Tag) -> bool {
 impl<'a> Judge<'a> {
     pub fn new(
         charter: &Charter,
-        (filter, rules, past): (&'a Filter, &'a Rules, &'a Past),
+        (filter, rules): (&'a Filter, &'a Rules),
         slice: Slice,
         assessed: &'a Latest,
         before: &'a Roster,
     ) -> Self {
         let settings = charter.at(slice).settings;
-        Self { filter, rules, past, settings, slice, assessed, before }
+        Self { filter, rules, settings, slice, assessed, before }
     }
 
     /// The members after an event; for an end, before it.
@@ -121,8 +126,9 @@ impl<'a> Judge<'a> {
 
     /// Whether an incident lacks the tag or the priority that the filter asks for.
     fn falls_short(&self, assessment: Option<&Assessment>, members: &[Vehicle]) -> bool {
-        let (Filter { tags, min_priority, .. }, today) = (self.filter, &*self.rules.tags);
-        let had = |tag| members.iter().any(|it| self.past.had(today, it, tag, self.time_ms()));
+        let (Filter { tags, min_priority, .. }, then) =
+            (self.filter, self.rules.at(self.time_ms()));
+        let had = |tag: &Tag| members.iter().any(|it| tag.picks(then.tags(it)));
         // Triage does not follow an episode of which a new board finds nothing retained.
         let current = assessment.filter(|it| it.due() + RENEW_SLICES >= self.slice);
         let has = |tag| match current.and_then(|it| it.ruling.as_ref()) {
@@ -136,7 +142,7 @@ impl<'a> Judge<'a> {
     fn mutes(&self, ruling: Option<&Ruling>, places: [Point; 2], members: &[Vehicle]) -> bool {
         let by_rules = || {
             self.rules.mutes_places(places[0], places[1], self.time_ms())
-                || self.rules.muted_vehicles(members, self.time_ms(), self.past)
+                || self.rules.mutes_all(members, self.time_ms())
         };
         ruling.map_or_else(by_rules, |it| it.muted)
     }
@@ -172,7 +178,7 @@ impl<'a> Judge<'a> {
 
     pub fn selects(&self, kind: IncidentKind, is_alert: bool, place: Point) -> bool {
         let Filter { kinds, zones, .. } = self.filter;
-        let holds = |name: &String| self.rules.zone_held(name, place, self.time_ms());
+        let holds = |zone: &String| self.rules.zone_held(zone, place, self.time_ms());
         (kind.is_among(kinds, is_alert) || (kinds.is_empty() && is_alert))
             && (zones.is_empty() || zones.iter().any(holds))
     }

@@ -46,9 +46,8 @@ fn play_with(
         });
         let entered = entries.into_iter().map(|it| it.assessment);
         assessed.extend(entered.map(|it| (it.incident.clone(), Arc::new(it))));
-        let (filter, before, past) = (&filter_in(slice), &roster.clone(), &Default::default());
-        let judge =
-            Judge { past, filter, rules: &rules, settings, slice, assessed: &assessed, before };
+        let (filter, before) = (&filter_in(slice), &roster.clone());
+        let judge = Judge { filter, rules: &rules, settings, slice, assessed: &assessed, before };
         let notices = memory.take(&judge, &events, 0, None);
         assert!(events.events.iter().all(|it| roster.follow(it)));
         assert!(notices.iter().all(|notice| !notice.vehicles.is_empty()));
@@ -288,7 +287,6 @@ fn warnings_go_only_to_endpoints_that_ask_and_are_not_held() {
 fn a_zone_selects_a_concern_by_where_it_was_raised() {
     let is_sent = |raised_lon, lon| {
         let judge = Judge {
-            past: &Default::default(),
             filter: &Filter { zones: vec!["depot".into()], ..Filter::default() },
             rules: &rules(Vec::new()),
             settings: Settings::default(),
@@ -305,12 +303,11 @@ fn a_zone_selects_a_concern_by_where_it_was_raised() {
 #[test]
 fn a_held_start_does_not_stand_for_a_later_raising_as_a_gathering() {
     let (rules, incident) = (rules(vec![mute(0..50, Vec::new())]), (&id("a")).into());
-    let (filter, past, before) = Default::default();
+    let (filter, before) = Default::default();
     let concern = Some(Concern::Gathering);
     let gathering = Assessment { raised: 40, concern, ..assessment("a", 50, DEPOT, DEPOT) };
     let assessed = Default::default();
     let judge = |slice| Judge {
-        past: &past,
         filter: &filter,
         rules: &rules,
         settings: Settings::default(),

@@ -29,7 +29,6 @@ use crate::board::Board;
 use crate::losses::{exact_groups, next_with_groups};
 use crate::rules::Rules;
 use crate::store::{self, Stored};
-use crate::tags::former::Past;
 use crate::triage::lost_groups;
 use convoy_triage::{Assessment, Silence};
 use convoy_triage::{IncidentId, IncidentKind, is_end};
@@ -80,8 +79,6 @@ struct Runner<'a> {
     endpoint: &'a Arc<Endpoint>,
     charter: Arc<Charter>,
     assessed: Assessed,
-    /// The former tags, with the version of the tags that they reach to.
-    past: (u64, Arc<Past>),
     delivery: Delivery,
     state: State<'a>,
     /// The groups of the last slice judged, from the first time that they were needed.
@@ -108,14 +105,12 @@ impl<'a> Runner<'a> {
         let state = State::load(service, name).await?;
         let (charter, through) = (service.charter()?, state.progress.after.through());
         let assessed = Assessed::load(service, charter.settings, through).await?;
-        let past = Default::default();
         Ok(Self {
             dispatch,
             rosters,
             endpoint,
             charter,
             assessed,
-            past,
             delivery,
             state,
             roster: None,
@@ -145,10 +140,6 @@ impl<'a> Runner<'a> {
             // comes after both have been read.
             if store::get::<()>(service, &key).await?.is_none_or(|it| it.version != version) {
                 return Ok(());
-            }
-            let passed_ms = self.charter.settings.close_of(after);
-            if self.past.0 != rules.tags.version || self.past.1.is_over(passed_ms) {
-                self.past = (rules.tags.version, Arc::new(Past::load(service, passed_ms).await?));
             }
             self.follow_move(&rules).await?;
             self.losses = page.losses;
@@ -207,8 +198,7 @@ impl<'a> Runner<'a> {
         };
         self.assessed.next_slice(&*self.dispatch.service).await?;
         let (filter, assessed) = (&self.endpoint.filter, &self.assessed.latest);
-        let judge =
-            Judge::new(&self.charter, (filter, rules, &self.past.1), slice, assessed, before);
+        let judge = Judge::new(&self.charter, (filter, rules), slice, assessed, before);
         memory.move_to(&judge, &self.assessed.open_at(slice), is_forward);
         Ok(memory)
     }
@@ -257,18 +247,12 @@ impl<'a> Runner<'a> {
         let (charter, assessed) = (self.charter.clone(), self.assessed.latest.clone());
         let (mut memory, lane) = (self.state.memory().clone(), &self.dispatch.lane);
         let (endpoint, rules, judged) = (self.endpoint.clone(), rules.clone(), events.clone());
-        let past = self.past.1.clone();
         let remembered = self.state.progress.remembered();
         let after = remembered.index.filter(|_| remembered.slice == events.slice);
         let first_index = self.losses.first_index(events.slice);
         let decide = move || {
-            let judge = Judge::new(
-                &charter,
-                (&endpoint.filter, &rules, &past),
-                judged.slice,
-                &assessed,
-                &before,
-            );
+            let judge =
+                Judge::new(&charter, (&endpoint.filter, &rules), judged.slice, &assessed, &before);
             (memory.take(&judge, &judged, first_index, after), memory)
         };
         let decided = lane.run(decide).await;
@@ -421,8 +405,7 @@ impl<'a> Runner<'a> {
         let has_concern = assessed.values().any(|it| it.concern.is_some());
         let roster = if has_concern { self.roster(slice).await? } else { Arc::default() };
         let filter = &self.endpoint.filter;
-        let judge =
-            Judge::new(&self.charter, (filter, rules, &self.past.1), slice, &assessed, &roster);
+        let judge = Judge::new(&self.charter, (filter, rules), slice, &assessed, &roster);
         let writer = Writer { charter: &self.charter, rules, assessed: &assessed };
         let wants =
             |wanted| filter.types.is_empty() || filter.types.iter().any(|it| Some(*it) == wanted);
@@ -502,8 +485,7 @@ impl<'a> Runner<'a> {
         memory: &mut Memory,
     ) -> Result<()> {
         let (filter, assessed) = (&self.endpoint.filter, &*self.assessed.latest);
-        let judge =
-            Judge::new(&self.charter, (filter, rules, &self.past.1), slice, assessed, roster);
+        let judge = Judge::new(&self.charter, (filter, rules), slice, assessed, roster);
         let release = |id| Some((id, memory.release(&judge, id, &members_in(roster, id))?));
         let mut released = Vec::from_iter(ids.iter().filter_map(release));
         released.sort_by_key(|(_, held)| (held.slice, held.index));
@@ -622,13 +604,7 @@ impl<'a> Runner<'a> {
     ) -> Result<()> {
         let Some(&HeldEvent { slice, .. }) = released.first() else { return Ok(()) };
         let (charter, assessed) = (&*self.charter, &*self.assessed.latest);
-        let judge = Judge::new(
-            charter,
-            (&self.endpoint.filter, rules, &self.past.1),
-            slice,
-            assessed,
-            before,
-        );
+        let judge = Judge::new(charter, (&self.endpoint.filter, rules), slice, assessed, before);
         let wanted = released.iter().zip(events).filter(|it| judge.wants_type(it.1));
         let messages = wanted.map(|(held, event)| {
             let (id, index) = (IncidentId::of(event), held.index);

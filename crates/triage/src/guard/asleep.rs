@@ -53,6 +53,6 @@ impl State {
             (rest::silent_at_ms(&round.settings, round.slice), walk(&self.guards));
         let wants_rest =
             |vehicle: &&Vehicle| guards(vehicle).is_none_or(|it| it.wants_rest(silent_at_ms));
-        round.patrol.vehicles.keys().filter(wants_rest).cloned().collect()
+        round.patrol.vehicles.iter().filter(wants_rest).cloned().collect()
     }
 }

@@ -7,6 +7,7 @@ use convoy_core::{Fix, Millis, Point, Vehicle};
 
 use super::inquiry::{INQUIRIES_MAX, Inquiry};
 use super::rule::Rule;
+use super::scene::Scene;
 use super::{Guard, LOOK_BACK_MS, tail};
 use crate::machine::{Round, VIEW_MS, WATCHED_BEFORE_MS};
 use crate::state::State;
@@ -15,6 +16,16 @@ use crate::{IncidentId, SilenceEnd, Subject};
 /// A slice reads about this much of all vehicles' ways together. The likeliest tails go first.
 const WAYS_MS_MAX: Millis = 128 * 3_600_000;
 const TAIL: Subject = Subject::Guard(Rule::Tail);
+
+/// Those on one plan with it by name are its escorts. A tenant names none for a vehicle that the service guards.
+fn without_escorts(round: &Round, vehicle: &Vehicle, mut others: Vec<Vehicle>) -> Vec<Vehicle> {
+    let orders = round.orders(vehicle);
+    let scene = Scene::new(round, vehicle, &orders, &[]);
+    for team in scene.plans().filter(|it| it.is_team && !(it.is_tenants && scene.is_services())) {
+        others.retain(|other| !scene.rules().plans(other).iter().any(|it| Arc::ptr_eq(it, team)));
+    }
+    others
+}
 
 impl State {
     fn named_by(&self, id: &IncidentId) -> Vec<Vehicle> {
@@ -69,24 +80,16 @@ impl State {
         }
     }
 
-    /// Takes the vehicles behind each one that has turned. Those on one plan by name are its escorts.
-    /// A tenant names none for a vehicle that the service guards.
+    /// Takes the vehicles behind each one that has turned.
     pub fn follow_tails(&mut self, round: &mut Round, behind: Vec<Vec<(u16, Vehicle)>>) {
-        let (plans, now_ms) = (round.patrol.plans.clone(), round.end_ms());
-        let in_force = |it: &Vehicle| {
-            plans.get(it).into_iter().flatten().filter(|it| it.span_ms.contains(&now_ms))
-        };
         for ((vehicle, glance), behind) in
             std::mem::take(&mut round.patrol.glances).into_iter().zip(behind)
         {
-            let is_services = round.is_services(&vehicle, in_force(&vehicle));
-            let teams =
-                || in_force(&vehicle).filter(|it| it.is_team && !(it.is_tenants && is_services));
-            let is_escort = |it: &Vehicle| in_force(it).any(|a| teams().any(|b| Arc::ptr_eq(a, b)));
+            let others = behind.into_iter().map(|it| it.1);
             let others =
-                behind.into_iter().map(|it| it.1).filter(|it| *it != vehicle && !is_escort(it));
+                without_escorts(round, &vehicle, others.filter(|it| *it != vehicle).collect());
             let mut guard = self.guards[&vehicle].clone();
-            guard.tail.take(glance, &Vec::from_iter(others), guard.trace.departure);
+            guard.tail.take(glance, &others, guard.trace.departure);
             self.end_tails(round, &vehicle, &guard);
             self.guards.put(vehicle.clone(), guard);
             self.inquire_into_departure(round, &vehicle, glance.0.place);

@@ -3,18 +3,14 @@
 //! Only fixes from before the slice's end are judged. Those have all arrived by its close, so no delay
 //! that ingest allows changes a finding.
 
-use std::sync::Arc;
-
 use convoy_core::evidence::Evidence;
 use convoy_core::{Fix, Millis, Vehicle};
 
 use super::corridor::Returns;
 use super::dark::DARK_MS_DEFAULT;
-use super::plan::Plan;
 use super::rule::Finding::{self, Broken, IfLonely, Kept};
 use super::rule::Rule;
 use super::scene::Scene;
-use super::watch_spans::WatchSpan;
 use super::{Guard, crossing, fence, track};
 use crate::machine::{Round, WATCHED_BEFORE_MS};
 use crate::state::State;
@@ -48,6 +44,10 @@ impl Findings {
                 self.kept.push((rule, scene.track.last().copied()));
             }
             Some(Kept) | None => {}
+            // The other rules are asked about the time of their first fix.
+            Some(_)
+                if matches!(rule, Rule::Stop | Rule::Dark | Rule::Frozen)
+                    && !scene.is_guarded() => {}
             Some(_) if self.breaches.iter().any(|it| it.0 == rule) => {}
             Some(breach) => self.breaches.push((rule, breach)),
         }
@@ -86,9 +86,12 @@ impl Guard {
         found.note(scene, Rule::Corridor, detour);
         found.note(scene, Rule::Exit, self.secured.exit(scene));
         let is_first = !self.has_past && earlier.len() < 2;
+        let landed = self.trace.step.map(|[_, to]| scene.at(to.time_ms));
         match self.trace.leap(scene, is_first) {
             // Nobody is told of it, so the way back is a leap of its own.
-            Some(Broken(..)) if scene.is_off_watch() => _ = self.trace.leaps.pop(),
+            Some(Broken(..)) if !landed.is_some_and(|it| it.is_guarded()) => {
+                _ = self.trace.leaps.pop()
+            }
             leap => found.note(scene, Rule::Leap, leap),
         }
         self.has_past |= !earlier.is_empty();
@@ -111,7 +114,7 @@ impl Guard {
             self.visits.leave(&scene);
             entry = entry.or(self.visits.enter(&scene, &near));
         }
-        let entry = entry.zip(self.visits.words(round.slice));
+        let entry = entry.zip(self.visits.words(end));
         found.note(end, Rule::Entry, entry.map(|(fix, words)| Broken(fix, words)));
 
         // Plans and zones change between fixes too, but a fix from before a plan does not break it.
@@ -141,14 +144,15 @@ impl State {
         &self,
         round: &mut Round,
         (seen, evidence): (&[Fix], &Evidence),
-        (vehicle, plans, watch): (&Vehicle, &[Arc<Plan>], Option<WatchSpan>),
+        vehicle: &Vehicle,
         guard: &mut Guard,
     ) {
         let now_ms = round.end_ms();
         let rest = evidence.rests.get(vehicle).map_or(&[][..], |it| it);
         guard.begin_with(rest, now_ms);
         let (past, later) = seen.split_at(seen.partition_point(|it| it.time_ms < now_ms));
-        let track = guard.track(round, past);
+        let (track, orders) = (guard.track(round, past), round.orders(vehicle));
+        let is_leaving = round.patrol.leaving.contains(vehicle);
         // A flood that is refused must not hide the vehicles of a quiet shard for good.
         let is_turned_away = round.intake == Intake::Refusing
             && guard.contact.deaf_ms() < DARK_MS_DEFAULT
@@ -168,10 +172,15 @@ impl State {
                     && seen.last() != guard.contact.last.last()
                     && !seen.is_empty())
                 // The silence has ended with the watch, and nothing is to take its place.
-                || (guard.contact.is_silence && round.patrol.leaving.contains(vehicle))
+                || (guard.contact.is_silence && !orders.is_guarded_at(round.settings.close_of(round.slice)))
                 || self.awaits_silence(vehicle));
 
-        let end = Scene { watch, ..Scene::new(round, vehicle, plans, &track) };
+        let end = Scene::new(round, vehicle, &orders, &track);
+        if is_leaving {
+            // Their alerts have ended with the guard.
+            guard.visits.end_all(round.settings.start_of(round.slice));
+            guard.trace.leaps.clear();
+        }
         let entries =
             Vec::from_iter(round.patrol.open(vehicle, Subject::Guard(Rule::Entry)).cloned());
         for id in &entries {
@@ -220,7 +229,12 @@ impl State {
             }
         }
 
-        if let Some((first, None)) = track.last().and_then(|it| guard.trace.lasting_repeats(it)) {
+        if is_leaving {
+            return;
+        }
+        if let Some((first, None)) = track.last().and_then(|it| guard.trace.lasting_repeats(it))
+            && orders.is_guarded_at(now_ms)
+        {
             round.patrol.repeaters.push((first.time_ms, vehicle.clone()));
         }
         self.look_behind(round, (seen, &evidence.tracks), vehicle, guard);

@@ -151,35 +151,46 @@ fn by_outlines<'a>(scene: &Scene<'a>, zone: &str) -> impl Iterator<Item = Scene<
     let (scene, mut later_ms) = (*scene, scene.redrawn_ms(zone));
     let earlier = scene.track.iter().rev().take(FIXES).filter_map(move |fix| {
         later_ms.filter(|it| fix.time_ms < *it)?;
-        let then = Scene { now_ms: fix.time_ms, ..scene };
+        let then = scene.at(fix.time_ms);
         later_ms = then.redrawn_ms(zone);
         Some(then)
     });
     std::iter::once(scene).chain(earlier)
 }
 
-/// Where and when its last fixes show it in a zone, as that was drawn then.
-pub fn crossing(scene: &Scene, zone: &str) -> Option<Fix> {
-    let held = |it: &Fix| Scene { now_ms: it.time_ms, ..*scene }.holds(zone, it.point);
-    by_outlines(scene, zone).find_map(|it| crossing_of_outline(&it, zone).filter(held))
+/// Where and when its last fixes first show it in a zone, as that was drawn then, at an instant that `counts`.
+pub fn crossing(scene: &Scene, zone: &str, counts: impl Fn(&Scene) -> bool) -> Option<Fix> {
+    let is_breach = |it: &Fix| {
+        let then = scene.at(it.time_ms);
+        then.holds(zone, it.point) && counts(&then)
+    };
+    by_outlines(scene, zone).find_map(|it| crossing_of_outline(&it, zone, is_breach))
 }
 
-fn crossing_of_outline(scene: &Scene, zone: &str) -> Option<Fix> {
+fn crossing_of_outline(scene: &Scene, zone: &str, is_breach: impl Fn(&Fix) -> bool) -> Option<Fix> {
     let track = &scene.track[scene.track.len().saturating_sub(FIXES)..];
     let fastest_mps = track.windows(2).map(|it| speed_mps(&it[0], &it[1])).fold(0.0, f64::max);
     let most_mps = (HASTE * fastest_mps).min(scene.round.settings.speed_mps_max).max(TOWN_MPS);
-    (0..track.len()).filter(|at| is_borne_out(scene, zone, track, *at)).find_map(|at| {
-        let from = &track[at];
-        if scene.holds_deep(zone, from.point) {
-            return Some(*from).filter(|it| !is_astray(scene.track, it));
-        }
-        let to = track.get(at + 1).filter(|to| is_leg(scene, from, to))?;
-        let (place, part) = meets(scene, zone, from.point, to.point)?;
-        let is_sure = is_borne_out(scene, zone, track, at + 1)
-            && [from, to].iter().all(|it| !is_astray(scene.track, it))
-            && !has_way_round(scene, zone, [from.point, to.point], most_mps * seconds(from, to));
-        is_sure.then(|| Fix::new(from.time_ms + (part * seconds(from, to) * 1e3) as i64, place))
-    })
+    (0..track.len())
+        .filter(|at| is_borne_out(scene, zone, track, *at))
+        .filter_map(|at| {
+            let from = &track[at];
+            if scene.holds_deep(zone, from.point) {
+                return Some(*from).filter(|it| !is_astray(scene.track, it));
+            }
+            let to = track.get(at + 1).filter(|to| is_leg(scene, from, to))?;
+            let (place, part) = meets(scene, zone, from.point, to.point)?;
+            let is_sure = is_borne_out(scene, zone, track, at + 1)
+                && [from, to].iter().all(|it| !is_astray(scene.track, it))
+                && !has_way_round(
+                    scene,
+                    zone,
+                    [from.point, to.point],
+                    most_mps * seconds(from, to),
+                );
+            is_sure.then(|| Fix::new(from.time_ms + (part * seconds(from, to) * 1e3) as i64, place))
+        })
+        .find(is_breach)
 }
 
 /// Where its last leg leads, if the next fix takes half as long again.

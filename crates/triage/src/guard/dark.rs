@@ -99,7 +99,7 @@ impl Contact {
         of_tenant_ms.is_some()
             && alerts_fix_ms < last.time_ms
             && last.time_ms - before.time_ms <= limit_ms(scene, planned_ms)
-            && scene.round.is_services(scene.vehicle, scene.plans())
+            && scene.is_services()
             && matches!(self.dark_by(scene, planned_ms), Some(Broken(..) | IfLonely(..)))
     }
 

@@ -1,6 +1,4 @@
 //! Leaving a secure zone, and entering a forbidden one.
-//!
-//! A zone is remembered with a place in it, by which it is known again under a new name.
 
 use convoy_core::{Fix, Millis, Point, Slice};
 use serde::{Deserialize, Serialize};
@@ -13,6 +11,7 @@ use super::scene::Scene;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stay {
     pub zone: String,
+    /// Where it was. If its plan gives way to another, a secure zone that holds this takes over.
     /// Release 0.6.0 stored none.
     pub place: Option<Point>,
 }
@@ -63,28 +62,21 @@ impl Secured {
         let Some(Stay { zone, .. }) = &self.0 else { return Some(Kept) };
         let is_out = |fix: &Fix| zones().all(|it| scene.is_clear_of(it, fix.point));
         let few = scene.last_few().filter(|it| it.iter().all(is_out))?;
-        Some(Broken(few[0], format!("it has left {}", spoken(zone))))
+        Some(Broken(few[0], format!("it has left {}", scene.rules().zone_name(zone))))
     }
-}
-
-/// A deleted zone gets a tab before its name when another is renamed to that.
-fn spoken(zone: &str) -> &str {
-    zone.trim_start_matches('\t')
 }
 
 fn is_forbidden(scene: &Scene, zone: &String) -> bool {
     let permitting = scene.undeclared().unwrap_or(*scene).plans();
     let mut permitted = permitting.flat_map(|it| it.stop_zones.iter().chain(&it.secure_zones));
     scene.plans().any(|it| it.forbidden_zones.contains(zone))
-        || (scene.round.rules.weights().risk_zones.contains(zone)
-            && !permitted.any(|it| it == zone))
+        || (scene.rules().weights().risk_zones.contains(zone) && !permitted.any(|it| it == zone))
 }
 
 /// The zones that a track may meet, now or on its next leg, and that may be forbidden.
 pub fn zones_near(scene: &Scene) -> Vec<String> {
-    let (rules, named) =
-        (&scene.round.rules, || scene.all_plans.iter().flat_map(|it| &it.forbidden_zones));
-    let of_risk = &rules.weights().risk_zones;
+    let named = || scene.orders.plans.iter().flat_map(|it| &it.1.forbidden_zones);
+    let (rules, of_risk) = (&scene.round.rules, &scene.round.patrol.risk_zones);
     if of_risk.is_empty() && named().next().is_none() {
         return Vec::new();
     }
@@ -110,9 +102,9 @@ pub struct Visits {
 }
 
 impl Visits {
-    /// Those of some zones that are forbidden, and that it is not known to be in.
-    fn others<'a>(&self, scene: &Scene, zones: &'a [String]) -> impl Iterator<Item = &'a String> {
-        zones.iter().filter(|it| is_forbidden(scene, it) && self.open.iter().all(|v| v.0 != **it))
+    /// Those of some zones that it is not known to be in.
+    fn others<'a>(&self, zones: &'a [String]) -> impl Iterator<Item = &'a String> {
+        zones.iter().filter(|zone| self.open.iter().all(|it| it.0 != **zone))
     }
 
     pub fn sustain(&self, born: Slice) -> bool {
@@ -121,78 +113,66 @@ impl Visits {
 
     /// Finds the zones of an alert that release 0.6.0 raised.
     pub fn adopt(&mut self, scene: &Scene, born: Slice, place: Point) {
-        self.inherit(scene, born, place, &scene.round.rules.zones_of(place, scene.now_ms));
+        let zones = scene.rules().zones_of(place);
+        let found = self.others(&zones).filter(|it| is_forbidden(scene, it));
+        let found = Vec::from_iter(found.map(|it| (it.clone(), place, born)));
+        self.open.extend(found);
     }
 
-    fn inherit(&mut self, scene: &Scene, born: Slice, place: Point, zones: &[String]) {
-        let found = Vec::from_iter(self.others(scene, zones).map(|it| (it.clone(), place, born)));
-        self.open.extend(found);
+    pub fn end_all(&mut self, now_ms: Millis) {
+        self.left.extend(self.open.drain(..).map(|(zone, place, _)| (zone, place, now_ms)));
     }
 
     /// Forgets the zones that it has left, or that are no longer forbidden. An alert lasts at least one slice.
     pub fn leave(&mut self, scene: &Scene) {
-        let lifted = Vec::from_iter(self.open.extract_if(.., |(zone, _, born)| {
-            *born < scene.round.slice && !is_forbidden(scene, zone)
-        }));
-        for (zone, place, born) in lifted {
-            // One that is still there has not been renamed.
-            if !scene.holds(&zone, place) {
-                self.adopt(scene, born, place);
-            }
-            self.left.push((zone, place, scene.now_ms));
-        }
+        let slice = scene.round.slice;
+        let lifted = self.open.extract_if(.., |it| it.2 < slice && !is_forbidden(scene, &it.0));
+        self.left.extend(lifted.map(|(zone, place, _)| (zone, place, scene.now_ms)));
         let Some(few) = scene.last_few() else { return };
         let oldest_ms = scene.track[scene.track.len().saturating_sub(crossing::FIXES)].time_ms;
         self.left.retain(|it| it.2 >= oldest_ms);
         let has_left = |zone: &str| few.iter().all(|it| scene.is_clear_of(zone, it.point));
-        let left = Vec::from_iter(
-            self.open.extract_if(.., |(zone, _, born)| *born < scene.round.slice && has_left(zone)),
-        );
-        for (zone, place, born) in left {
-            // Its name may have gone to another forbidden zone.
-            if !scene.holds(&zone, place) {
-                let mut heirs = scene.round.rules.zones_of(place, scene.now_ms);
-                heirs.retain(|it| !has_left(it));
-                self.inherit(scene, born, place, &heirs);
-            }
+        for (zone, place, _) in self.open.extract_if(.., |it| it.2 < slice && has_left(&it.0)) {
             // Those fixes may lie in the outline that it had before.
             let left_ms = few[0].time_ms.max(scene.redrawn_ms(&zone).unwrap_or(Millis::MIN));
             self.left.push((zone, place, left_ms));
         }
     }
 
-    /// Notes those of some zones that it has entered. Returns where it did, if any.
+    /// Notes those of some zones that it has entered. Returns where it did first, if any.
     pub fn enter(&mut self, scene: &Scene, near: &[String]) -> Option<Fix> {
         let entry = |zone: &String| {
-            let left = self.left.iter().filter(|(name, place, _)| {
-                name == zone || (!scene.holds(name, *place) && scene.holds(zone, *place))
-            });
-            let left_ms = left.map(|it| it.2).max();
-            let since = scene.track.partition_point(|it| Some(it.time_ms) <= left_ms);
-            let crossing =
-                || crossing::crossing(&Scene { track: &scene.track[since..], ..*scene }, zone);
-            let counts = |it: &Fix| {
-                let then = Scene { now_ms: it.time_ms, ..*scene };
-                is_forbidden(&then, zone) && !then.is_off_watch()
+            let counts = |then: &Scene| is_forbidden(then, zone) && then.is_guarded();
+            let within = counts(scene).then(|| scene.within(zone)).flatten();
+            // Later fixes may bear out a crossing when the zone is no longer forbidden.
+            let crossing = || {
+                let left_ms = self.left.iter().filter(|it| it.0 == *zone).map(|it| it.2).max();
+                let since = scene.track.partition_point(|it| Some(it.time_ms) <= left_ms);
+                let unseen = Scene { track: &scene.track[since..], ..*scene };
+                crossing::crossing(&unseen, zone, counts)
             };
-            let within = scene.within(zone).filter(|_| !scene.is_off_watch());
-            Some((zone.clone(), within.or_else(|| crossing().filter(counts))?))
+            Some((zone.clone(), within.or_else(crossing)?))
         };
-        let entries = Vec::from_iter(self.others(scene, near).filter_map(entry));
-        let first = entries.first().map(|it| it.1);
+        let entries = Vec::from_iter(self.others(near).filter_map(entry));
+        let first = entries.iter().map(|it| it.1).min_by_key(|it| (it.time_ms, it.point));
         self.open.extend(entries.into_iter().map(|(zone, at)| (zone, at.point, scene.round.slice)));
         first
     }
 
-    /// What the alert of a slice says.
-    pub fn words(&self, slice: Slice) -> Option<String> {
-        let zones =
-            Vec::from_iter(self.open.iter().filter(|it| it.2 == slice).map(|it| spoken(&it.0)));
-        (!zones.is_empty()).then(|| format!("it has entered {}", zones.join(" and ")))
+    /// What the alert of this slice says.
+    pub fn words(&self, scene: &Scene) -> Option<String> {
+        let entered = self.open.iter().filter(|it| it.2 == scene.round.slice);
+        let mut names = Vec::from_iter(entered.map(|it| scene.rules().zone_name(&it.0)));
+        names.sort_unstable();
+        (!names.is_empty()).then(|| format!("it has entered {}", names.join(" and ")))
     }
 
     /// Whether its last fixes may yet help to show that it has crossed one of some zones.
     pub fn has_prospect(&self, scene: &Scene, near: &[String]) -> bool {
-        self.others(scene, near).any(|it| crossing::is_in_prospect(scene, it))
+        let last = &scene.track[scene.track.len().saturating_sub(crossing::FIXES)..];
+        let instants = || last.iter().map(|it| scene.at(it.time_ms)).chain([*scene]);
+        self.others(near).any(|zone| {
+            instants().any(|it| is_forbidden(&it, zone)) && crossing::is_in_prospect(scene, zone)
+        })
     }
 }

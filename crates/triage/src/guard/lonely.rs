@@ -143,8 +143,9 @@ impl Guard {
 impl State {
     /// If zones hold a place, whether all are without risk.
     fn is_zoned(&self, round: &Round, place: Point) -> Option<bool> {
-        let zones = round.rules.zones_of(place, round.settings.close_of(round.slice));
-        let is_of_risk = |zone| round.rules.weights().risk_zones.contains(zone);
+        let rules = round.rules.at(round.end_ms());
+        let zones = rules.zones_of(place);
+        let is_of_risk = |zone| rules.weights().risk_zones.contains(zone);
         (!zones.is_empty()).then(|| !zones.iter().any(is_of_risk))
     }
 

@@ -21,19 +21,15 @@ mod same_way;
 mod scene;
 pub mod stored;
 pub mod tail;
-pub mod tenures;
 mod track;
-pub mod watch_spans;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use convoy_core::evidence::{Ask, Evidence};
-use convoy_core::{Fix, Millis, Settings, Slice, Vehicle};
+use convoy_core::{Fix, Millis, Vehicle};
 use serde::{Deserialize, Serialize};
 
 pub use self::inquiry::Inquiry;
-use self::plan::{Plan, Plans};
 use self::rule::Rule;
 use crate::case::Case;
 use crate::machine::Round;
@@ -68,13 +64,13 @@ pub struct Guard {
 /// The guard's part of one slice.
 #[derive(Default)]
 pub struct Patrol {
-    /// The guarded vehicles, each with its plans that are in force or about to be.
-    pub vehicles: Plans,
-    /// All their plans.
-    plans: Arc<Plans>,
-    /// Those that are guarded besides, for the last fixes of a watch that has ended.
+    /// Those that are guarded at some instant from the slice's start through its close.
+    pub vehicles: BTreeSet<Vehicle>,
+    /// Those that no longer are, while later fixes may yet bear out a breach from before.
     pub leaving: BTreeSet<Vehicle>,
-    /// Those whose guard ends with this slice.
+    /// All that are zones of risk at some instant that bears on the slice, and perhaps more.
+    risk_zones: BTreeSet<String>,
+    /// Those that are forgotten with this slice.
     pub released: Vec<Vehicle>,
     /// The open alerts of single vehicles.
     open: BTreeMap<Vehicle, Vec<IncidentId>>,
@@ -88,21 +84,7 @@ pub struct Patrol {
     repeaters: Vec<(Millis, Vehicle)>,
 }
 
-/// Those of some plans that are in force in a slice, or by its close.
-fn due(settings: &Settings, slice: Slice, plans: &[Arc<Plan>]) -> Vec<Arc<Plan>> {
-    let (start_ms, close_ms) = (settings.start_of(slice), settings.close_of(slice));
-    let due = plans.iter().filter(|it| it.span_ms.start < close_ms && start_ms < it.span_ms.end);
-    due.cloned().collect()
-}
-
 impl Patrol {
-    pub fn new(settings: &Settings, slice: Slice, plans: Arc<Plans>, watched: &[Vehicle]) -> Self {
-        let mut vehicles = Plans::from_iter(watched.iter().map(|it| (it.clone(), Vec::new())));
-        let planned = plans.iter().map(|(id, all)| (id.clone(), due(settings, slice, all)));
-        vehicles.extend(planned.filter(|it| !it.1.is_empty()));
-        Self { vehicles, plans, ..Self::default() }
-    }
-
     fn open(&self, vehicle: &Vehicle, subject: Subject) -> impl Iterator<Item = &IncidentId> {
         self.open.get(vehicle).into_iter().flatten().filter(move |it| it.subject == subject)
     }
@@ -138,13 +120,33 @@ impl Round {
 }
 
 impl State {
+    /// Finds the vehicles that a slice follows.
+    pub fn muster(&self, round: &mut Round) {
+        let ruled_ms = round.ruled_ms();
+        let due_ms = round.settings.start_of(round.slice)..ruled_ms.end;
+        let mut all = round.rules.guardable(due_ms.clone());
+        all.extend(self.guards.keys().cloned());
+        all.sort();
+        all.dedup();
+        for vehicle in all {
+            let orders = round.orders(&vehicle);
+            if orders.first_guarded_ms(&due_ms).is_some() {
+                round.patrol.vehicles.insert(vehicle);
+            } else if self.guards.contains_key(&vehicle) {
+                match orders.first_guarded_ms(&ruled_ms) {
+                    Some(_) => _ = round.patrol.leaving.insert(vehicle),
+                    None => round.patrol.released.push(vehicle),
+                }
+            }
+        }
+        round.patrol.risk_zones = round.rules.risk_zones(ruled_ms);
+    }
+
     /// Takes the guarded vehicles' fixes and alarms.
     pub fn patrol(&mut self, round: &mut Round, evidence: &Evidence) {
         let renewed = self.forget_erased(round, evidence);
         self.copy_alarms(round, &evidence.tracks);
         let mut vehicles = std::mem::take(&mut round.patrol.vehicles);
-        self.note_leaving(&round.patrol.leaving);
-        vehicles.extend(round.patrol.leaving.iter().map(|it| (it.clone(), Vec::new())));
         round.patrol.released.iter().for_each(|it| _ = self.guards.remove(it));
         // The ledger ends the alerts of alarms.
         let is_own = |it: Subject| it.is_of_triage() && it.rule() != Some(Rule::Alarm);
@@ -155,35 +157,27 @@ impl State {
                 self.end_breach(round, id, SilenceEnd::Erased, None);
                 continue;
             }
-            round.patrol.open.entry(id.vehicle.clone()).or_default().push(id.clone());
             let is_raised =
                 round.cases.get(id).is_some_and(|it| it.assessment.raised == round.slice);
-            let is_unguarded = !vehicles.contains_key(&id.vehicle);
-            if id.subject != Subject::Silent && !is_raised && is_unguarded {
+            if id.subject != Subject::Silent && !is_raised && !vehicles.contains(&id.vehicle) {
                 self.end_breach(round, id, SilenceEnd::Unguarded, None);
+            } else {
+                round.patrol.open.entry(id.vehicle.clone()).or_default().push(id.clone());
             }
         }
+        vehicles.extend(round.patrol.leaving.iter().cloned());
         let (mut known, mut changed) = (walk(&self.guards), Vec::new());
-        let (mut tracks, mut watches) = (walk(&evidence.tracks), walk(&self.watch_spans));
-        // A crossing may be confirmed after the plan that forbade it has been replaced.
-        let all_plans = round.patrol.plans.clone();
-        let mut all_plans = walk(&all_plans);
-        for vehicle in vehicles.into_keys() {
+        let mut tracks = walk(&evidence.tracks);
+        for vehicle in vehicles {
             let before = known(&vehicle);
             let mut guard = before.cloned().unwrap_or_default();
             let seen = tracks(&vehicle).map_or(&[][..], |it| it);
-            let plans = all_plans(&vehicle).map_or(&[][..], |it| it);
-            self.check(
-                round,
-                (seen, evidence),
-                (&vehicle, plans, watches(&vehicle).copied()),
-                &mut guard,
-            );
+            self.check(round, (seen, evidence), &vehicle, &mut guard);
             if before != Some(&guard) {
                 changed.push((vehicle, guard));
             }
         }
-        drop((known, watches));
+        drop(known);
         round.choose_doubts();
         round.inquire_into_repeats();
         changed.into_iter().for_each(|(vehicle, guard)| self.guards.put(vehicle, guard));

@@ -1,18 +1,12 @@
 //! What a dispatcher expects of a guarded vehicle.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use convoy_core::{Alarms, Millis, Point, Vehicle};
+use convoy_core::{Alarms, Millis, Point};
 use serde::{Deserialize, Serialize};
 
-/// Each vehicle's plans, whether they are in force or not.
-pub type Plans = BTreeMap<Vehicle, Vec<Arc<Plan>>>;
-/// The same of each tag, whether any vehicle has it or not.
-pub type TagPlans = BTreeMap<String, Vec<Arc<Plan>>>;
-
-/// Whether a zone was crossed can hang on the next three fixes. So long is a plan needed after its end.
+/// Whether a zone was crossed can hang on the next three fixes. So long is a vehicle followed after its guard.
 pub const IN_DOUBT_MS: Millis = 120_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,7 +15,7 @@ pub struct Plan {
     pub corridor: Option<Corridor>,
     pub stop_ms_max: Option<Millis>,
     pub dark_ms_max: Option<Millis>,
-    /// Where it may stand for any time.
+    /// Where it may stand for any time. Each zone is given by its ID.
     pub stop_zones: Vec<String>,
     /// Those that it must not leave once it is in them. It may stand there too.
     pub secure_zones: Vec<String>,
@@ -37,9 +31,6 @@ pub struct Plan {
     /// service guards against otherwise.
     #[serde(skip)]
     pub is_declared: bool,
-    /// The tag by which its vehicles have it. A declared one has a name of its own.
-    #[serde(skip)]
-    pub tag: Option<String>,
 }
 
 /// The places within half a width of a line.

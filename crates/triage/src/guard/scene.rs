@@ -7,9 +7,9 @@ use convoy_core::{Fix, Millis, Point, Vehicle};
 use super::plan::{Corridor, Plan};
 use super::rule::Finding::{self, Broken, Kept};
 use super::rule::graver;
-use super::watch_spans::WatchSpan;
 use crate::last_leg::LEG_MS;
 use crate::machine::Round;
+use crate::{At, Orders};
 
 /// A vehicle is out of a zone only this far from it, so that noise at the fence raises nothing.
 const FENCE_M: f64 = 30.0;
@@ -24,11 +24,10 @@ pub const WILD_MS: Millis = 8_000;
 pub struct Scene<'a> {
     pub round: &'a Round,
     pub vehicle: &'a Vehicle,
-    /// In force or not.
-    pub all_plans: &'a [Arc<Plan>],
-    /// Whether those that it has by its tenant's tags count.
+    /// Those of the whole round.
+    pub orders: &'a Orders,
+    /// Whether the plans that it has by its tenant's tags count.
     pub with_declared: bool,
-    pub watch: Option<WatchSpan>,
     /// That of its last fix, or the slice's end.
     pub now_ms: Millis,
     /// Its latest fixes until then.
@@ -43,54 +42,60 @@ fn around(place: Point, away_m: f64) -> impl Iterator<Item = Point> {
     steps.into_iter().map(move |step| place.moved_m(step.map(|it| it * away_m)))
 }
 
-impl Round {
-    /// Whether the service guards a vehicle, of which these plans are in force.
-    pub(super) fn is_services<'a>(
-        &self,
-        vehicle: &Vehicle,
-        mut plans: impl Iterator<Item = &'a Arc<Plan>>,
-    ) -> bool {
-        plans.any(|it| !it.is_tenants) || self.rules.is_watched_by_service(vehicle)
-    }
-}
-
 impl<'a> Scene<'a> {
     /// With all its plans, at the end of the slice.
     pub fn new(
         round: &'a Round,
         vehicle: &'a Vehicle,
-        all_plans: &'a [Arc<Plan>],
+        orders: &'a Orders,
         track: &'a [Fix],
     ) -> Self {
         Self {
             round,
             vehicle,
-            all_plans,
+            orders,
             with_declared: true,
-            watch: None,
             now_ms: round.end_ms(),
             track,
             late: None,
         }
     }
 
-    /// Those in force.
-    pub fn plans(self) -> impl Iterator<Item = &'a Arc<Plan>> + Clone {
-        let in_force = self.all_plans.iter().filter(move |it| it.span_ms.contains(&self.now_ms));
-        in_force.filter(move |it| self.with_declared || !it.is_declared)
+    /// The same fixes under the rules of another instant.
+    pub fn at(self, now_ms: Millis) -> Self {
+        Self { now_ms, ..self }
     }
 
-    /// Whether this instant lies before or after its watch, and has no plan either.
-    pub fn is_off_watch(&self) -> bool {
-        self.watch.is_some_and(|it| !it.covers(self.now_ms)) && self.plans().next().is_none()
+    /// The instant whose rules hold. An older one's may have been forgotten, and no answer may hang on that.
+    fn ruled_ms(&self) -> Millis {
+        self.now_ms.max(self.round.ruled_ms().start)
+    }
+
+    pub fn rules(&self) -> At<'a> {
+        self.round.rules.at(self.ruled_ms())
+    }
+
+    /// Those in force.
+    pub fn plans(self) -> impl Iterator<Item = &'a Arc<Plan>> + Clone {
+        self.orders
+            .plans_at(self.ruled_ms())
+            .filter(move |it| self.with_declared || !it.is_declared)
+    }
+
+    pub fn is_guarded(&self) -> bool {
+        self.orders.is_guarded_at(self.ruled_ms())
+    }
+
+    /// Whether the service guards it, and not only its tenant.
+    pub fn is_services(&self) -> bool {
+        let mut watches = self.orders.services_watches.iter();
+        self.plans().any(|it| !it.is_tenants) || watches.any(|it| it.contains(&self.ruled_ms()))
     }
 
     /// The same without the plans that its tenant's tags give it, if it has any and the service guards it anyway.
     pub fn undeclared(self) -> Option<Self> {
         let rest = Self { with_declared: false, ..self };
-        (self.plans().any(|it| it.is_declared)
-            && self.round.is_services(self.vehicle, rest.plans()))
-        .then_some(rest)
+        (self.plans().any(|it| it.is_declared) && rest.is_services()).then_some(rest)
     }
 
     /// Judges with and without those plans, so that a tenant's tag adds to the service's guard and lifts none of it.
@@ -112,7 +117,7 @@ impl<'a> Scene<'a> {
             let planned_ms = scene.plans().filter_map(|it| of(it)).min();
             let has_both = planned_ms.is_some()
                 && scene.plans().all(|it| it.is_tenants || of(it).is_none())
-                && scene.round.is_services(scene.vehicle, scene.plans());
+                && scene.is_services();
             let planned = judge(scene, planned_ms);
             if has_both { graver(judge(scene, None), planned) } else { planned }
         })
@@ -130,12 +135,12 @@ impl<'a> Scene<'a> {
 
     /// By the outline that the zone had at this instant.
     pub fn holds(&self, zone: &str, place: Point) -> bool {
-        self.round.rules.zone_holds(zone, place, self.now_ms)
+        self.rules().zone_holds(zone, place)
     }
 
     /// When the zone got that outline, if it had another before.
     pub fn redrawn_ms(&self, zone: &str) -> Option<Millis> {
-        self.round.rules.zone_redrawn_ms(zone, self.now_ms)
+        self.rules().zone_redrawn_ms(zone).filter(|it| *it > self.round.ruled_ms().start)
     }
 
     pub fn holds_deep(&self, zone: &str, place: Point) -> bool {

@@ -57,7 +57,7 @@ fn rank(alert: &mut Assessment, presses: Presses, rules: &dyn Rules, time_ms: Mi
         excuse: None,
         breach: Some(Reason::Presses(presses)),
     };
-    alert.reasons = priority::reasons(signs, rules);
+    alert.reasons = priority::reasons(signs, rules.at(time_ms));
     alert.ruling = Some(Ruling { muted, ..Ruling::new(rules, &life, time_ms) });
 }
 

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use convoy_core::{Alarms, Fix, Point, Settings, Vehicle};
 use convoy_traffic::{TrafficOptions, World};
-use convoy_triage::{Corridor, Entry, Local, Plan, Plans};
+use convoy_triage::{Corridor, Entry, Local, Plan};
 
 use crate::stories::{LENGTH_S, Owed, Story, Way};
-use crate::{START_MS, TRACKERS, Watched, seed, tell, triage};
+use crate::{Plans, START_MS, TRACKERS, Watched, seed, tell, triage};
 
 /// Each story's zones, by the metres east of its start.
 pub fn zones_of(place: Point) -> Vec<String> {

@@ -136,35 +136,21 @@ fn a_deleted_corridors_alert_ends_though_the_truck_is_near_the_edge_of_another()
 const PORT: [i32; 4] = [2_200, -5_000, 2_640, 5_000];
 
 #[test]
-fn renaming_a_zone_that_has_just_been_crossed_raises_no_second_entry() {
-    let renamed = planned(&[("dock", PORT)], |it| it.forbidden_zones = vec!["dock".into()]);
-    for from_s in (170..260).step_by(10) {
-        let story = Story::new(300, motorway(), forbidding(PORT));
-        story.then(from_s, renamed.clone()).gives("entry /entry");
+fn a_crossing_is_raised_though_its_plan_is_gone_when_later_fixes_bear_it_out() {
+    let unplanned = Orders { plan: None, ..forbidding(PORT) };
+    for later in [Orders { is_watched: true, ..unplanned.clone() }, unplanned] {
+        for from_s in [121, 135, 150] {
+            let story = Story::new(400, motorway(), forbidding(PORT));
+            story.then(from_s, later.clone()).gives("entry /entry");
+        }
     }
 }
 
-/// A truck stands in the first of two forbidden zones, which then become these.
-fn renamed_to(zones: [(&'static str, [i32; 4]); 2], forbidden: &[&str]) -> Story {
-    let orders = |zones: &[_], names: &[&str]| {
-        planned(zones, |it| it.forbidden_zones = names.iter().map(|it| it.to_string()).collect())
-    };
-    let before = orders(&[("gate-1", YARD), ("gate-2", PORT)], &["gate-1", "gate-2"]);
-    Story::new(400, way(&[(0, 0, 0)]), before).then(250, orders(&zones, forbidden))
-}
-
 #[test]
-fn giving_a_renamed_zones_name_to_another_changes_no_alert() {
-    renamed_to([("gate-0", YARD), ("gate-1", PORT)], &["gate-0", "gate-1"]).gives("entry");
-    renamed_to([("gate-2", YARD), ("gate-1", PORT)], &["gate-1", "gate-2"]).gives("entry");
-    renamed_to([("gate-0", YARD), ("gate-1", PORT)], &["gate-1"]).gives("entry /entry");
-}
-
-#[test]
-#[should_panic(expected = "N468")]
-fn open_n468_nor_does_giving_it_to_a_new_zone_around_it() {
-    let story = renamed_to([("old", YARD), ("gate-1", [-900, -900, 900, 900])], &["old"]);
-    assert_eq!(in_words(&story.play(0, false)), "entry", "N468");
+fn a_zone_of_risk_is_not_entered_before_the_plan_that_guards_the_truck() {
+    let mut orders = planned(&[("port", PORT)], |it| it.span_ms.start = 125_000);
+    orders.weights.risk_zones.insert("port".into());
+    Story::new(300, motorway(), orders).gives("");
 }
 
 #[test]

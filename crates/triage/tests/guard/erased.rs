@@ -1,7 +1,5 @@
 //! A guarded truck falls silent after 300 s, and is erased.
 
-use std::sync::Arc;
-
 use convoy_core::Settings;
 use convoy_triage::{Entry, Input, Intake, Local, Machine, Seed};
 
@@ -16,7 +14,7 @@ fn play_erased_at(erased_ms: i64, story: &Story, local: &Local) -> Vec<Entry> {
     let (settings, mut all) = (Settings::default(), Vec::new());
     let mut machine = Machine::new(&settings, -1, Default::default(), Seed::default());
     for slice in 0..story.length_s / 10 {
-        let rules = Arc::new((story.orders)(settings.close_of(slice) / 1_000));
+        let rules = story.rules.clone();
         let input = Input { events: &[], settings, rules, intake: Intake::Open };
         let (next, found) = machine.run(input, |ask| {
             let mut evidence = local.fixes.answer(&settings, ask);

@@ -101,16 +101,13 @@ fn a_forbidden_zone_within_a_zone_of_risk_has_its_own_alert() {
 }
 
 #[test]
-fn renaming_a_zone_changes_no_alert() {
+fn another_secure_zone_in_the_same_place_takes_over_from_the_first() {
     let leaving = || way(&[(100, 0, 0), (1_100, 20_000, 0)]);
     for renamed_s in [120, 160, 170, 400] {
         Story::new(600, leaving(), securing("yard"))
             .then(renamed_s, securing("depot"))
             .gives("exit");
     }
-    let edges = [2_000, -900, 30_000, 900];
-    let renamed = planned(&[("quay", edges)], |it| it.forbidden_zones = vec!["quay".into()]);
-    Story::new(600, leaving(), forbidding(edges)).then(400, renamed).gives("entry");
 }
 
 #[test]
@@ -433,8 +430,8 @@ fn a_truck_that_is_dark_in_a_lonely_place_is_raised_though_its_files_are_lost() 
         let mut machine = Machine::new(&settings, -1, Default::default(), Default::default());
         let (mut all, mut entries);
         all = Vec::new();
-        for slice in 0..120 {
-            let rules = std::sync::Arc::new((story.orders)(10 * slice));
+        for _ in 0..120 {
+            let rules = story.rules.clone();
             let input = Input { events: &[], settings, rules, intake: Default::default() };
             (machine, entries) = machine.run(input, |ask| match is_lost {
                 true => Evidence { rests: fixes.answer(&settings, ask).rests, ..ask.nothing() },

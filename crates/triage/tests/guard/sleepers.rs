@@ -1,14 +1,13 @@
 //! Many trucks that sleep for minutes or days, and get their plan meanwhile.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use convoy_core::{Fix, Millis, Settings, Slice, SliceEvents, Vehicle};
 use convoy_triage::{Conditions, Local, Rule};
 use rand::prelude::*;
 
 use super::securing;
-use super::stage::{Orders, normal, place};
+use super::stage::{Orders, Story, normal, place, way};
 
 const TRUCKS: usize = 400;
 const DAY_MS: Millis = 86_400_000;
@@ -41,10 +40,11 @@ fn record(random: &mut StdRng, asleep_ms: Millis) -> (Local, Vec<Vehicle>) {
 /// Each truck's `exit`, by its slice and the time of its first fix outside, if the plan comes with a slice.
 fn exits(mut local: Local, planned: Slice, last: Slice) -> BTreeMap<Vehicle, (Slice, Millis)> {
     let sharers = (1..=TRUCKS).map(|number| format!("t{number:04}").into()).collect();
-    let orders = [Orders::default(), Orders { sharers, ..securing("yard") }].map(Arc::new);
+    let story = Story::new(0, way(&[]), Orders::default())
+        .then(10 * planned, Orders { sharers, ..securing("yard") });
     let mut exits = BTreeMap::new();
     for slice in 0..=last {
-        let conditions = |it| Conditions::open(orders[usize::from(it >= planned)].clone());
+        let conditions = |_| Conditions::open(story.rules.clone());
         let events = SliceEvents { slice, ..SliceEvents::default() };
         for entry in local.reach(Settings::default(), conditions, &events).into_values().flatten() {
             let it = &entry.assessment;

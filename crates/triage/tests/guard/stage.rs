@@ -1,9 +1,13 @@
 //! Plays one truck's story with some tracker, under rules that may change meanwhile.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use convoy_core::{Fix, Millis, Point, Settings, Slice, Vehicle};
-use convoy_triage::{Conditions, Entry, Intake, Local, Machine, Plan, Plans, Rules, Weights};
+use convoy_triage::{
+    Conditions, Entry, Intake, Local, Machine, Plan, Rules, Tags, Weights, overlap,
+};
 use rand::prelude::*;
 
 /// Metres east and north at each second, while its tracker is on.
@@ -50,34 +54,76 @@ pub struct Orders {
     pub weights: Weights,
 }
 
-impl Rules for Orders {
-    fn weights(&self) -> &Weights {
-        &self.weights
-    }
-
-    fn watched(&self) -> Vec<Vehicle> {
-        self.colleagues.iter().cloned().chain(self.is_watched.then(|| "v0".into())).collect()
-    }
-
-    fn is_watched(&self, vehicle: &str) -> bool {
+impl Orders {
+    fn watches(&self, vehicle: &str) -> bool {
         (self.is_watched && vehicle == "v0") || self.colleagues.iter().any(|it| it == vehicle)
     }
 
-    fn plans(&self) -> Arc<Plans> {
-        let of_tenant = self.tenants_plan.clone().map(|it| Plan { is_tenants: true, ..it });
-        let declared = self.declared_plan.clone().map(|it| Plan { is_declared: true, ..it });
-        let all = [self.plan.clone(), of_tenant, declared];
-        let all = Vec::from_iter(all.into_iter().flatten().map(Arc::new));
-        let vehicles = self.sharers.iter().cloned().chain(["v0".into()]);
-        Arc::new(vehicles.filter(|_| !all.is_empty()).map(|it| (it, all.clone())).collect())
+    fn zones_between(&self, [low, high]: [Point; 2]) -> impl Iterator<Item = String> {
+        let meets = move |[west, south, east, north]: [f64; 4]| {
+            let [from, to] = [[west, south], [east, north]].map(place);
+            (from.lat_e7 <= high.lat_e7 && low.lat_e7 <= to.lat_e7)
+                && (from.lon_e7 <= high.lon_e7 && low.lon_e7 <= to.lon_e7)
+        };
+        self.zones.iter().filter(move |it| meets(it.1.map(f64::from))).map(|it| it.0.into())
+    }
+}
+
+/// Each version of the orders, with its time and its plans.
+#[derive(Clone, Default)]
+pub struct Script(Vec<(Range<Millis>, Orders, Vec<Arc<Plan>>)>);
+
+impl Script {
+    fn then(mut self, from_ms: Millis, orders: Orders) -> Self {
+        let of_tenant = orders.tenants_plan.clone().map(|it| Plan { is_tenants: true, ..it });
+        let declared = orders.declared_plan.clone().map(|it| Plan { is_declared: true, ..it });
+        let plans = [orders.plan.clone(), of_tenant, declared].into_iter().flatten().map(Arc::new);
+        self.0.iter_mut().for_each(|it| it.0.end = it.0.end.min(from_ms));
+        self.0.push((from_ms..Millis::MAX, orders, plans.collect()));
+        self
     }
 
-    fn words(&self, _: &str) -> [&str; 2] {
-        [""; 2]
+    fn version(&self, time_ms: Millis) -> &Orders {
+        &self.0.iter().find(|it| it.0.contains(&time_ms)).unwrap().1
     }
 
-    fn zones_of(&self, place: Point, _: Millis) -> Vec<String> {
-        self.zones_between([place; 2])
+    fn versions(&self) -> impl Iterator<Item = &Orders> {
+        self.0.iter().map(|it| &it.1)
+    }
+}
+
+impl Rules for Script {
+    fn weights(&self, time_ms: Millis) -> &Weights {
+        &self.version(time_ms).weights
+    }
+
+    fn risk_zones(&self, _: Range<Millis>) -> BTreeSet<String> {
+        self.versions().flat_map(|it| it.weights.risk_zones.clone()).collect()
+    }
+
+    fn tags(&self, vehicle: &str, time_ms: Millis) -> Tags<'_> {
+        Tags { watched: self.version(time_ms).watches(vehicle), ..Tags::default() }
+    }
+
+    fn guardable(&self, _: Range<Millis>) -> Vec<Vehicle> {
+        let others = self.versions().flat_map(|it| it.colleagues.iter().chain(&it.sharers));
+        others.cloned().chain(["v0".into()]).collect()
+    }
+
+    fn orders(&self, vehicle: &str, _: Range<Millis>) -> convoy_triage::Orders {
+        let mut all = convoy_triage::Orders::default();
+        for (span_ms, orders, plans) in &self.0 {
+            all.watches.extend(orders.watches(vehicle).then(|| span_ms.clone()));
+            if vehicle == "v0" || orders.sharers.iter().any(|it| it == vehicle) {
+                all.plans
+                    .extend(plans.iter().map(|it| (overlap(span_ms, &it.span_ms), it.clone())));
+            }
+        }
+        convoy_triage::Orders { services_watches: all.watches.clone(), ..all }
+    }
+
+    fn zones_of(&self, place: Point, time_ms: Millis) -> Vec<String> {
+        self.version(time_ms).zones_between([place; 2]).collect()
     }
 
     fn mutes_places(&self, _: Point, _: Point, _: Millis) -> bool {
@@ -88,21 +134,17 @@ impl Rules for Orders {
         false
     }
 
-    fn zones_between(&self, [low, high]: [Point; 2]) -> Vec<String> {
-        let meets = |[west, south, east, north]: [f64; 4]| {
-            let [from, to] = [[west, south], [east, north]].map(place);
-            (from.lat_e7 <= high.lat_e7 && low.lat_e7 <= to.lat_e7)
-                && (from.lon_e7 <= high.lon_e7 && low.lon_e7 <= to.lon_e7)
-        };
-        self.zones.iter().filter(|it| meets(it.1.map(f64::from))).map(|it| it.0.into()).collect()
+    fn zones_between(&self, corners: [Point; 2]) -> Vec<String> {
+        Vec::from_iter(BTreeSet::from_iter(
+            self.versions().flat_map(|it| it.zones_between(corners)),
+        ))
     }
 }
 
 pub struct Story {
     /// The truck's is the first.
     pub ways: Vec<Way>,
-    /// By the second of a slice's close.
-    pub orders: Box<dyn Fn(i64) -> Orders>,
+    pub rules: Arc<Script>,
     pub length_s: i64,
     /// Where one of the truck's fixes is thrown to.
     pub wild: Option<[f64; 2]>,
@@ -114,8 +156,8 @@ pub struct Story {
 
 impl Story {
     pub fn new(length_s: i64, truck: Way, orders: Orders) -> Self {
-        let (ways, orders) = (vec![truck], Box::new(move |_| orders.clone()));
-        Self { ways, orders, length_s, wild: None, pinned: None, outage_s: 0..0 }
+        let (ways, rules) = (vec![truck], Arc::new(Script::default().then(Millis::MIN, orders)));
+        Self { ways, rules, length_s, wild: None, pinned: None, outage_s: 0..0 }
     }
 
     pub fn with(mut self, others: impl IntoIterator<Item = Way>) -> Self {
@@ -124,8 +166,7 @@ impl Story {
     }
 
     pub fn then(self, from_s: i64, later: Orders) -> Self {
-        let orders = Box::new(move |s| if s < from_s { (self.orders)(s) } else { later.clone() });
-        Self { orders, ..self }
+        Self { rules: Arc::new(Script::clone(&self.rules).then(1_000 * from_s, later)), ..self }
     }
 
     /// Each tracker reports every 1 to 30 s, evenly or not, with an error of up to 6 m. A late one's
@@ -172,7 +213,7 @@ impl Story {
         let settings = Settings::default();
         let close_s = settings.close_of(slice) / 1_000;
         let intake = if self.outage_s.contains(&close_s) { Intake::Unknown } else { Intake::Open };
-        let conditions = Conditions::open(Arc::new((self.orders)(close_s)));
+        let conditions = Conditions::open(self.rules.clone());
         local.take_under(settings, Conditions { intake, ..conditions }, &[])
     }
 

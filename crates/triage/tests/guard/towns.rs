@@ -1,7 +1,6 @@
 //! Tails in a town's dense traffic. `TOWN_SEEDS=3..9` scores other towns, and `--nocapture` prints the scores.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use convoy_core::{Settings, Vehicle};
 use convoy_triage::{Entry, Reason, followers_named};
@@ -106,11 +105,11 @@ fn score(seed: u64, is_late: bool) -> [usize; 3] {
         ways.push(town.drive(stops));
     }
     let name = |number: usize| Vehicle::from(format!("v{number}"));
-    let orders = Arc::new(Orders { colleagues: (1..TRUCKS).map(name).collect(), ..watched() });
-    let story = Story::new(LENGTH_S.into(), ways.remove(0), watched()).with(ways);
+    let orders = Orders { colleagues: (1..TRUCKS).map(name).collect(), ..watched() };
+    let story = Story::new(LENGTH_S.into(), ways.remove(0), orders).with(ways);
     let (mut local, mut named) = (story.record(seed, is_late), BTreeMap::<_, BTreeSet<_>>::new());
     for entry in
-        (0..LENGTH_S / 10).flat_map(|_| local.take(Settings::default(), orders.clone(), &[]))
+        (0..LENGTH_S / 10).flat_map(|_| local.take(Settings::default(), story.rules.clone(), &[]))
     {
         named.entry(entry.assessment.incident.vehicle.clone()).or_default().extend(tails(&entry));
     }

@@ -1,7 +1,7 @@
 //! A watch holds for the fixes from its own time.
 
 use convoy_core::{Alarms, Fix};
-use convoy_triage::{Entry, Subject};
+use convoy_triage::{Entry, Local, Subject};
 
 use super::stage::{Orders, Story, Way, in_words, off, place, seeds};
 use super::{NEVER, motorway, watched};
@@ -53,6 +53,32 @@ fn a_watch_is_judged_from_its_start() {
     crossing(false, 260, [200, 400]).gives("entry /entry");
 }
 
+/// Its tracker reports once a minute, so the leap at 120 s is borne out at 180 s.
+#[test]
+fn a_leap_counts_by_the_watch_at_its_own_time_and_carries_that_watch() {
+    for (first, then, owed) in
+        [(watched(), Orders::default(), "leap /leap"), (Orders::default(), watched(), "")]
+    {
+        let story = Story::new(0, motorway(), first).then(147, then);
+        let mut local = Local::new(&Default::default(), -1);
+        let east_m = |s: i64| 20.0 * s as f64 + if s >= 120 { 30_000.0 } else { 0.0 };
+        let fix = |s: i64| (Fix::new(1_000 * s, place([east_m(s), 0.0])), 1_000 * s);
+        local.fixes.add(b"v0", (0..500).step_by(60).map(fix));
+        let entries = Vec::from_iter((0..40).flat_map(|it| story.take(&mut local, it)));
+        assert_eq!(in_words(&entries), owed);
+        assert!(entries.iter().take(1).all(|it| it.assessment.ruling.as_ref().unwrap().watched));
+    }
+}
+
+#[test]
+fn a_truck_that_is_watched_again_in_a_zone_of_risk_enters_it_again() {
+    let orders = |is_watched| risky(is_watched, [100, 450]);
+    for again_s in [290, 400] {
+        let story = Story::new(600, motorway(), orders(true)).then(200, orders(false));
+        story.then(again_s, orders(true)).gives("entry /entry entry /entry");
+    }
+}
+
 #[test]
 fn a_leap_before_a_watch_hides_none_within_it() {
     let there_and_back = || -> Way {
@@ -93,7 +119,7 @@ fn a_silence_within_a_watch_is_raised_once_and_ends_with_it() {
 
 #[test]
 fn a_tow_counts_only_during_its_watch_and_its_alert_outlasts_that() {
-    for sent_s in (280..295).chain(305..400).step_by(5) {
+    for sent_s in (280..400).step_by(5) {
         let story = Story::new(500, motorway(), watched()).then(300, Orders::default());
         let (mut local, at_ms) = (story.record(0, false), 1_000 * sent_s + 1);
         let fix = Fix {
@@ -102,6 +128,6 @@ fn a_tow_counts_only_during_its_watch_and_its_alert_outlasts_that() {
         };
         local.fixes.add(b"v0", [(fix, at_ms)]);
         let entries = Vec::from_iter((0..50).flat_map(|it| story.take(&mut local, it)));
-        assert_eq!(in_words(&entries), if sent_s < 305 { "alarm" } else { "" }, "{sent_s}");
+        assert_eq!(in_words(&entries), if sent_s < 300 { "alarm" } else { "" }, "{sent_s}");
     }
 }
