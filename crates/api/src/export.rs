@@ -216,9 +216,10 @@ pub async fn get(
         };
         let rows = rows + batch.fixes.len() as u64;
         let write = move || {
-            // Only `verify` needs to know how an alarm was sent.
+            // Only `verify` needs to know how an alarm was sent, and how accurate a fix was.
             if !(repeats && format == ExportFormat::Binary) {
                 batch.fixes.change_alarms(|_, _, fix| fix.alarms.bare());
+                batch.fixes.forget_accuracies();
             }
             format.rows(&batch)
         };

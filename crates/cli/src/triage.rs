@@ -63,6 +63,8 @@ pub struct Triage {
     changes: Vec<SettingsChange>,
     /// How often each row came that may have been kept, less the times that it was saved.
     unsaved: BTreeMap<Row, u32>,
+    /// Those that the rows had, by `received`, vehicle and time. The plain export leaves them out.
+    accuracies_m: BTreeMap<(Millis, Vehicle, Millis), u16>,
 }
 
 /// When it was received, its vehicle, and its time, place and alarms.
@@ -76,7 +78,7 @@ impl Triage {
         first: Slice,
     ) -> Self {
         let (local, unsaved) = (Local::new(&settings, first - 1), BTreeMap::new());
-        Self { local, rules, settings, changes, unsaved }
+        Self { local, rules, settings, changes, unsaved, accuracies_m: BTreeMap::new() }
     }
 
     fn if_it_may_be_kept(&self, (vehicle, fix, at_ms): (&[u8], Fix, Millis)) -> Option<Row> {
@@ -85,7 +87,11 @@ impl Triage {
     }
 
     /// Takes a fix that was saved in time.
-    pub fn add(&mut self, vehicle: &[u8], fix: Fix, received_ms: Millis) {
+    pub fn add(&mut self, vehicle: &[u8], mut fix: Fix, received_ms: Millis) {
+        if !self.accuracies_m.is_empty() {
+            let row = (received_ms, Vehicle::from_utf8_lossy(vehicle), fix.time_ms);
+            fix.state_accuracy(self.accuracies_m.remove(&row).map_or(0, |m| 100 * i64::from(m)));
+        }
         self.local.fixes.add(vehicle, [(fix, received_ms)]);
         let row = self.if_it_may_be_kept((vehicle, fix, received_ms));
         if let Some(count) = row.and_then(|it| self.unsaved.get_mut(&it)) {
@@ -93,9 +99,13 @@ impl Triage {
         }
     }
 
-    /// Takes rows for their alarms and late fixes. Those that [`Self::add`] does not get afterwards count as kept.
+    /// Takes rows for their alarms, accuracies and late fixes. Those that [`Self::add`] does not get afterwards count as kept.
     pub fn add_alarms(&mut self, batches: &[ReceivedBatch]) {
-        for row in batches.iter().flat_map(ReceivedBatch::iter) {
+        for row @ (vehicle, fix, received_ms) in batches.iter().flat_map(ReceivedBatch::iter) {
+            if let Some(accuracy_m) = fix.accuracy_m() {
+                let row = (received_ms, Vehicle::from_utf8_lossy(vehicle), fix.time_ms);
+                self.accuracies_m.insert(row, accuracy_m);
+            }
             if let Some(row) = self.if_it_may_be_kept(row) {
                 *self.unsaved.entry(row).or_default() += 1;
             }
@@ -123,6 +133,8 @@ impl Triage {
             (0..count)
                 .for_each(|_| self.local.fixes.add_kept(vehicle.as_bytes(), fix, received_ms));
         }
+        let open = (settings.close_of(events.slice), Vehicle::default(), Millis::MIN);
+        self.accuracies_m = self.accuracies_m.split_off(&open);
         let render = |(slice, entries): (Slice, Vec<_>)| {
             let (mut text, after) =
                 (Vec::new(), if slice == events.slice { events.events.len() } else { 0 });

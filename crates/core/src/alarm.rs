@@ -59,13 +59,15 @@ const NO_ALARM: [&str; 6] = ["false", "no", "none", "null", "nan", "na"];
 ///
 /// Those of a row also say how it was sent: its [`DeliveryId`], and whether it [is old](Self::is_old).
 /// These lie in the bits above the names, so they cost a fix without alarms nothing, in memory or in
-/// any format. They are no part of the set, and no comparison sees them.
+/// any format. They are no part of the set, and no comparison sees them. A row without alarms may have
+/// a [poor accuracy](crate::Fix::accuracy_m) there, for the same reason.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Alarms(u64);
 
 const NAME_BITS: u64 = (1 << Alarms::BITS) - 1;
 const IS_OLD: u64 = 1 << Alarms::BITS;
 const DELIVERY_SHIFT: u32 = Alarms::BITS + 1;
+const ACCURACY_BITS: u64 = (u16::MAX as u64) << DELIVERY_SHIFT;
 const _: () = assert!(DELIVERY_SHIFT + DeliveryId::BITS == u64::BITS);
 
 impl PartialEq for Alarms {
@@ -128,7 +130,7 @@ impl Alarms {
 
     #[inline]
     pub fn from_bits(bits: u64) -> Option<Self> {
-        (bits == 0 || bits & NAME_BITS != 0).then_some(Self(bits))
+        (bits & NAME_BITS != 0 || bits & !ACCURACY_BITS == 0).then_some(Self(bits))
     }
 
     /// Without what tells how their row was sent.
@@ -138,7 +140,18 @@ impl Alarms {
     }
 
     pub fn delivery(self) -> Option<DeliveryId> {
-        DeliveryId::from_number((self.0 >> DELIVERY_SHIFT) as u32)
+        DeliveryId::from_number((self.0 >> DELIVERY_SHIFT) as u32).filter(|_| !self.is_empty())
+    }
+
+    /// No alarms, on a row with this accuracy.
+    #[inline]
+    pub(crate) fn of_accuracy(accuracy_m: u16) -> Self {
+        Self(u64::from(accuracy_m) << DELIVERY_SHIFT)
+    }
+
+    #[inline]
+    pub(crate) fn accuracy_m(self) -> Option<u16> {
+        (self.is_empty() && self.0 != 0).then_some((self.0 >> DELIVERY_SHIFT) as u16)
     }
 
     /// Gives them an ID, unless they have one: whoever is nearer to the tracker sees more of its copies.
@@ -165,7 +178,7 @@ impl Alarms {
 
     #[inline]
     pub fn is_empty(self) -> bool {
-        self.0 == 0
+        self.0 & NAME_BITS == 0
     }
 
     pub fn contains(self, other: Self) -> bool {
@@ -178,7 +191,10 @@ impl Alarms {
 
     /// The union, which still tells how these were sent.
     pub fn with(self, further: Self) -> Self {
-        Self(self.0 | further.bare().0)
+        match (self.is_empty(), further.is_empty()) {
+            (true, false) => further.bare(),
+            _ => Self(self.0 | further.bare().0),
+        }
     }
 
     /// Each by itself, and [bare](Self::bare).

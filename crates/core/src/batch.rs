@@ -2,7 +2,7 @@
 //!
 //! A row is the vehicle ID's length (1 byte), the ID, and then, little-endian: the time (6 bytes),
 //! flags (1), lat (4) and lon (4), and speed (2), heading (2) and alarms (8)
-//! where the flags say so.
+//! where the flags say so. A poor accuracy takes the place of the alarms.
 
 use crate::{Alarms, Fix, Invalid, Millis, Point, check_vehicle};
 
@@ -21,6 +21,7 @@ pub struct FixBatch {
     len: usize,
     span_ms: Option<(Millis, Millis)>,
     has_alarms: bool,
+    has_accuracies: bool,
 }
 
 /// Fixes with the time at which each was received.
@@ -64,7 +65,8 @@ impl FixBatch {
 
     pub fn clear(&mut self) {
         self.bytes.clear();
-        (self.len, self.span_ms, self.has_alarms) = (0, None, false);
+        (self.len, self.span_ms) = (0, None);
+        (self.has_alarms, self.has_accuracies) = (false, false);
     }
 
     /// The earliest and the latest time of its fixes.
@@ -74,6 +76,24 @@ impl FixBatch {
 
     pub fn has_alarms(&self) -> bool {
         self.has_alarms
+    }
+
+    #[inline(always)]
+    fn note_extras(&mut self, fix: &Fix) {
+        if fix.alarms.bits() != 0 {
+            self.has_alarms |= !fix.alarms.is_empty();
+            self.has_accuracies |= fix.alarms.is_empty();
+        }
+    }
+
+    /// Leaves the rows as readers of the binary export know them.
+    pub fn forget_accuracies(&mut self) {
+        if self.has_accuracies {
+            for (vehicle, mut fix) in std::mem::take(self).iter() {
+                fix.alarms = if fix.alarms.is_empty() { Alarms::NONE } else { fix.alarms };
+                self.write_row(vehicle, &fix);
+            }
+        }
     }
 
     /// Gives each row that has alarms those that `change` makes of its place, vehicle and fix.
@@ -120,7 +140,7 @@ impl FixBatch {
         fixed[..8].copy_from_slice(&fix.time_ms.to_le_bytes());
         fixed[6] =
             fix.speed_cms.map_or(0, |_| HAS_SPEED) | fix.heading_cdeg.map_or(0, |_| HAS_HEADING);
-        fixed[6] |= if fix.alarms.is_empty() { 0 } else { HAS_ALARMS };
+        fixed[6] |= if fix.alarms.bits() == 0 { 0 } else { HAS_ALARMS };
         fixed[7..11].copy_from_slice(&fix.point.lat_e7.to_le_bytes());
         fixed[11..].copy_from_slice(&fix.point.lon_e7.to_le_bytes());
         self.bytes.push(vehicle.len() as u8);
@@ -132,9 +152,9 @@ impl FixBatch {
         for extra in [fix.speed_cms, fix.heading_cdeg].into_iter().flatten() {
             self.bytes.extend_from_slice(&extra.to_le_bytes());
         }
-        if !fix.alarms.is_empty() {
+        if fix.alarms.bits() != 0 {
             self.bytes.extend_from_slice(&fix.alarms.bits().to_le_bytes());
-            self.has_alarms = true;
+            self.note_extras(fix);
         }
         self.count(1, (fix.time_ms, fix.time_ms));
     }
@@ -142,6 +162,7 @@ impl FixBatch {
     pub fn append(&mut self, other: &Self) {
         self.bytes.extend_from_slice(&other.bytes);
         self.has_alarms |= other.has_alarms;
+        self.has_accuracies |= other.has_accuracies;
         other.span_ms.inspect(|&span_ms| self.count(other.len, span_ms));
     }
 
@@ -177,7 +198,7 @@ impl FixBatch {
             }
             part.bytes.truncate(end);
             part.count(1, (fix.time_ms, fix.time_ms));
-            part.has_alarms |= !fix.alarms.is_empty();
+            part.note_extras(&fix);
             row = rest;
         }
     }
@@ -202,7 +223,7 @@ impl FixBatch {
                 .and(fix.check_any())
                 .map_err(|why| BatchError::Invalid(len, why))?;
             batch.count(1, (fix.time_ms, fix.time_ms));
-            batch.has_alarms |= !fix.alarms.is_empty();
+            batch.note_extras(&fix);
         }
         Ok(Self { bytes, ..batch })
     }

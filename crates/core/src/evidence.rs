@@ -55,7 +55,7 @@ pub struct Ask {
     pub sites: Vec<Point>,
     /// Whom to look behind.
     pub leads: Vec<Lead>,
-    /// Whether the fixes must have the speeds that their trackers gave. Only the archive has those.
+    /// Whether the fixes must have the speeds and accuracies that their trackers gave. Only the archive has those.
     pub with_speeds: bool,
     /// Whether [`Evidence::erased_ms`] is wanted.
     pub with_alarms: bool,

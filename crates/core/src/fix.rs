@@ -59,9 +59,26 @@ impl Fix {
     /// A clock may stand still, so that a new alarm has the bytes of an old one. A retry comes so soon.
     pub const RESENT_WITHIN_MS: Millis = 120_000;
 
+    /// The guard allows every fix this much error, so no better accuracy is kept.
+    pub const USUAL_ERROR_M: u16 = 30;
+
     #[inline]
     pub fn new(time_ms: Millis, point: Point) -> Self {
         Self { time_ms, point, speed_cms: None, heading_cdeg: None, alarms: Alarms::NONE }
+    }
+
+    /// The accuracy that its tracker stated, if that is worse than usual. A fix with alarms keeps none.
+    #[inline]
+    pub fn accuracy_m(&self) -> Option<u16> {
+        self.alarms.accuracy_m()
+    }
+
+    #[inline]
+    pub fn state_accuracy(&mut self, accuracy_cm: i64) {
+        if accuracy_cm > 100 * i64::from(Self::USUAL_ERROR_M) && self.alarms.is_empty() {
+            let accuracy_m = accuracy_cm.unsigned_abs().div_ceil(100);
+            self.alarms = Alarms::of_accuracy(accuracy_m.try_into().unwrap_or(u16::MAX));
+        }
     }
 
     /// Alarms without a position, as a sender passes them on and a shard keeps them. It is at (0, 0),

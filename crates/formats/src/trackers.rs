@@ -543,7 +543,7 @@ impl<'a> Request<'a> {
         let unit = if self.has_json_speed { SpeedUnit::Mps } else { SpeedUnit::Knots };
         fields
             .read(options, self.speed_unit.unwrap_or(unit))
-            .map(|(fix, _)| Fix { alarms: self.alarms, ..fix })
+            .map(|(fix, _)| Fix { alarms: fix.alarms.with(self.alarms), ..fix })
     }
 
     /// `now_ms` is the time of a fix that gives none, where the protocol allows that.

@@ -376,7 +376,7 @@ impl Turn {
         self.round.alarms = alarms;
     }
 
-    /// Whether a later slice asks again if this question is given up.
+    /// Whether the slice can do without the answer if this question is given up.
     pub fn can_be_put_off(&self) -> bool {
         matches!(self.stage, Stage::Inquiry(_))
     }
@@ -417,7 +417,6 @@ impl Turn {
                 }
                 (Stage::Approaches, first_day::ask_for_approaches(round))
             }
-            Stage::Inquiry(_) if evidence.is_given_up => state.inquire(round),
             Stage::Approaches => {
                 state.weigh_approaches(round, &evidence.tracks);
                 state.inquire(round)

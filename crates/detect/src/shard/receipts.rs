@@ -32,7 +32,11 @@ pub(super) struct Receipts {
     /// The earliest time of a fix with a receipt.
     earliest_ms: Millis,
     whole: Vec<(Vehicle, Row)>,
+    accuracies: Vec<Accuracy>,
 }
+
+/// Of a fix that has a receipt and an accuracy: its slot, its time from the base, and the metres.
+type Accuracy = (Slot, i32, u16);
 
 /// The receipts of one page's slots.
 #[derive(Clone)]
@@ -100,6 +104,9 @@ impl Receipts {
             let vehicle = fleet.records[slot as usize].vehicle.clone();
             return self.whole.push((vehicle, (*fix, received_ms)));
         }
+        if let Some(accuracy_m) = fix.accuracy_m() {
+            self.accuracies.push((slot, (after_ms - delay_ms) as i32, accuracy_m));
+        }
         let number = slot as usize / PAGE_SLOTS;
         if number >= self.pages.len() {
             self.pages.resize(number + 1, PageReceipts::EMPTY);
@@ -119,7 +126,10 @@ impl Receipts {
 
     pub fn memory_bytes(&self) -> usize {
         let chunks: usize = self.pages.iter().map(|page| page.chunks.len()).sum();
-        chunks * CHUNK_BYTES + super::allocated(&self.pages) + super::allocated(&self.whole)
+        chunks * CHUNK_BYTES
+            + super::allocated(&self.pages)
+            + super::allocated(&self.whole)
+            + super::allocated(&self.accuracies)
     }
 
     /// Whether it needs a fix that tracks with this floor may drop.
@@ -133,7 +143,7 @@ impl Receipts {
         *self = Self { whole: std::mem::take(&mut self.whole), ..Self::default() };
         for (slot, record) in (0..).zip(&old.records) {
             rows.clear();
-            complete(old, rule, slot, by_slot.base_ms, by_slot.of(slot), &mut rows);
+            by_slot.complete(old, rule, slot, &mut rows);
             let new_slot = new.find(record.vehicle.as_bytes());
             for &(fix, received_ms) in &rows {
                 match new_slot.filter(|_| fix.time_ms >= floor_ms) {
@@ -156,7 +166,9 @@ impl Receipts {
                 bounds[slot + 1] += 1;
             });
         }
-        BySlot { base_ms: self.base_ms, bounds, receipts }
+        let mut accuracies = self.accuracies.clone();
+        accuracies.sort_unstable();
+        BySlot { base_ms: self.base_ms, bounds, receipts, accuracies }
     }
 }
 
@@ -165,6 +177,8 @@ struct BySlot {
     /// Where each slot's receipts start, and where the last one's end.
     bounds: Vec<u32>,
     receipts: Vec<Receipt>,
+    /// In order.
+    accuracies: Vec<Accuracy>,
 }
 
 impl BySlot {
@@ -172,6 +186,24 @@ impl BySlot {
     fn of(&mut self, slot: Slot) -> &mut [Receipt] {
         let [from, to] = [slot, slot + 1].map(|at| self.bounds[at as usize] as usize);
         &mut self.receipts[from..to]
+    }
+
+    /// Puts a slot's fixes in an empty list.
+    #[inline]
+    fn complete(&mut self, fleet: &Fleet, rule: &Rule, slot: Slot, rows: &mut Vec<Row>) {
+        complete(fleet, rule, slot, self.base_ms, self.of(slot), rows);
+        let first = self.accuracies.partition_point(|it| it.0 < slot);
+        let own = self.accuracies[first..].iter().take_while(|it| it.0 == slot);
+        add_accuracies(rows, self.base_ms, own);
+    }
+}
+
+/// Gives one slot's fixes, which are in time order, the accuracies that they had.
+fn add_accuracies<'a>(rows: &mut [Row], base_ms: Millis, own: impl Iterator<Item = &'a Accuracy>) {
+    for &(_, time_ms, accuracy_m) in own {
+        let found =
+            rows.binary_search_by_key(&(base_ms + Millis::from(time_ms)), |it| it.0.time_ms);
+        rows[found.expect("it has a receipt")].0.state_accuracy(100 * i64::from(accuracy_m));
     }
 }
 
@@ -231,7 +263,7 @@ impl Unfiled {
                 visit(track[0].0.as_bytes(), &rows_of(track));
             }
             rows.clear();
-            complete(&fleet, &rule, slot, by_slot.base_ms, by_slot.of(slot), &mut rows);
+            by_slot.complete(&fleet, &rule, slot, &mut rows);
             if let Some(track) = whole.next_if(|track| track[0].0 == *vehicle) {
                 rows.extend(rows_of(track));
             }
@@ -275,7 +307,7 @@ impl Shard {
 
     /// A copy of those of a few vehicles, which costs far less.
     pub fn unfiled_of(&self, vehicles: &[Vehicle]) -> Unfiled {
-        let Receipts { pages, whole, base_ms, .. } = &self.receipts;
+        let Receipts { pages, whole, base_ms, accuracies, .. } = &self.receipts;
         let vehicles = std::collections::BTreeSet::from_iter(vehicles);
         let mut whole = Vec::from_iter(whole.iter().filter(|it| vehicles.contains(&it.0)).cloned());
         for vehicle in vehicles {
@@ -284,6 +316,7 @@ impl Shard {
             let (mut own, mut rows) = (Vec::new(), Vec::new());
             page.each(|of, receipt| own.extend((of == slot as usize).then_some(receipt)));
             complete(&self.fleet, &self.rule, slot, *base_ms, &mut own, &mut rows);
+            add_accuracies(&mut rows, *base_ms, accuracies.iter().filter(|it| it.0 == slot));
             whole.extend(rows.into_iter().map(|row| (vehicle.clone(), row)));
         }
         self.with_tracks(Receipts { whole, ..Receipts::default() })

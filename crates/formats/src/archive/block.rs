@@ -3,7 +3,7 @@
 //! In order: the row count; the units and the origin; for each vehicle, how much of its ID it
 //! shares with the one before, its ID's length and its number of fixes; the rest of each ID; and a
 //! stream for each stage and quantity of [`super::track`]. If no row has a speed or heading, those
-//! streams are empty. If any has alarms, the byte 1 follows, with a stream of those rows' places and
+//! streams are empty. If any has alarms or an accuracy, the byte 1 follows, with a stream of those rows' places and
 //! one of their alarms. Zeros pad a block that would take less than a bit a row.
 
 use convoy_core::{Alarms, Millis, VEHICLE_BYTES_MAX, check_vehicle};
@@ -90,7 +90,7 @@ impl BlockEncoder {
     fn take_alarms(&mut self) -> [Vec<i64>; 2] {
         let (mut steps, mut alarms, mut before) = (Vec::new(), Vec::new(), 0);
         for (place, [.., speed, heading]) in (0..).zip(&mut self.rows) {
-            if *heading >> ALARMS_SHIFT != 0 {
+            if *heading >> ALARMS_SHIFT | *speed >> SENDING_SHIFT != 0 {
                 steps.push(place - std::mem::replace(&mut before, place));
                 alarms.push(*heading >> ALARMS_SHIFT | (*speed >> SENDING_SHIFT) << Alarms::BITS);
                 *speed &= (1 << SENDING_SHIFT) - 1;

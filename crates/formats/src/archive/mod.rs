@@ -125,7 +125,7 @@ pub fn decode_block(mut block: &[u8]) -> Result<Tracks> {
     BlockDecoder::new(block.body).and_then(|decoder| decoder.decode()).ok_or_else(damaged)
 }
 
-/// Whether a block has a fix with an alarm. It decodes no row.
+/// Whether a block has a fix with an alarm, or with an accuracy. It decodes no row.
 pub fn has_alarms(mut block: &[u8]) -> Result<bool> {
     let block = Block::take(&mut block).ok_or_else(damaged)?;
     BlockDecoder::new(block.body).map(|decoder| decoder.has_alarms()).ok_or_else(damaged)

@@ -107,13 +107,16 @@ impl<'a> Fields<'a> {
         self.check_quality(options)?;
         let time_ms = self.fix_time(options)?;
         let point = self.point(options)?;
-        let fix = Fix {
+        let mut fix = Fix {
             time_ms,
             point,
             speed_cms: self.speed_cms(unit),
             heading_cdeg: self.number(Field::Heading, 2).and_then(heading_cdeg),
             alarms: self.alarms(),
         };
+        if let Some(accuracy_cm) = self.get(Field::Accuracy).and_then(|it| self.accuracy_cm(it)) {
+            fix.state_accuracy(accuracy_cm);
+        }
         fix.check().map_err(|why| {
             let [lat, lon] = [Field::Lat, Field::Lon].map(|field| self.texts[field as usize]);
             Cause::from(why).at(&[b"lat ", lat, b", lon ", lon].concat())

@@ -65,8 +65,9 @@ impl PlainRows {
                     fix.heading_cdeg = decimal::take::<2>(&mut text).and_then(heading_cdeg);
                 }
                 Some(Field::Accuracy) => {
-                    if decimal::take::<2>(&mut text).is_some_and(|cm| !options.is_accurate(cm)) {
-                        return None;
+                    if let Some(accuracy_cm) = decimal::take::<2>(&mut text) {
+                        options.is_accurate(accuracy_cm).then_some(())?;
+                        fix.state_accuracy(accuracy_cm);
                     }
                 }
                 Some(Field::Valid | Field::FixValid) => {

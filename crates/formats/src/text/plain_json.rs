@@ -53,7 +53,9 @@ impl PlainObjects {
                 Some(Field::Speed) => fix.speed_cms = take_decimal::<2>(text)?.try_into().ok(),
                 Some(Field::Heading) => fix.heading_cdeg = heading_cdeg(take_decimal::<2>(text)?),
                 Some(Field::Accuracy) => {
-                    take_decimal::<2>(text).filter(|&cm| options.is_accurate(cm))?;
+                    fix.state_accuracy(
+                        take_decimal::<2>(text).filter(|&cm| options.is_accurate(cm))?,
+                    );
                 }
                 Some(Field::Valid | Field::FixValid) => {
                     (take_word(text, b"true") || take_word(text, b"1")).then_some(())?

@@ -1,6 +1,7 @@
 //! The crate's tests, through its public interface.
 
 mod accounting;
+mod accuracy;
 mod alarms;
 mod damage;
 mod dirty;

@@ -143,8 +143,10 @@ impl ReadEvidence {
             let empty = next_ms.map_or(i64::MAX, |it| settings.closed_at(it));
             (query.sources(state, &history), empty.min(state.shard.sealed()))
         };
-        let (((sources, mut erasures), empty_through), unfiled) =
-            node.shards.peek_with_unfiled(&copy.machine, unfiled_ms, None, look).await;
+        let (((sources, mut erasures), empty_through), unfiled) = node
+            .shards
+            .peek_with_unfiled(&copy.machine, unfiled_ms, query.vehicles.as_deref(), look)
+            .await;
         let mut blocks = Vec::new();
         for source in sources {
             match read.blocks(node, source).await {

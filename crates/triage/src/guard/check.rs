@@ -6,6 +6,7 @@
 use convoy_core::evidence::Evidence;
 use convoy_core::{Fix, Millis, Vehicle};
 
+use super::accuracy::Leaving;
 use super::corridor::Returns;
 use super::dark::DARK_MS_DEFAULT;
 use super::rule::Finding::{self, Broken, IfLonely, Kept};
@@ -220,6 +221,13 @@ impl State {
             match finding {
                 IfLonely(fix, words) => {
                     self.doubt(round, (vehicle.clone(), rule, fix, words), guard)
+                }
+                Broken(fix, words)
+                    if rule == Rule::Exit && !round.patrol.is_told(vehicle, rule) =>
+                {
+                    let (breach, secured) =
+                        ((vehicle.clone(), rule, fix, words), guard.secured.clone());
+                    round.patrol.exits.push(Leaving { breach, secured, track: track.clone() });
                 }
                 Broken(fix, words) => {
                     guard.limited.extend(is_wait.then_some(rule));

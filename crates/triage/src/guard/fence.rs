@@ -3,6 +3,7 @@
 use convoy_core::{Fix, Millis, Point, Slice};
 use serde::{Deserialize, Serialize};
 
+use super::accuracy::may_be_in;
 use super::crossing;
 use super::rule::Finding::{self, Broken, Kept};
 use super::rule::Rule;
@@ -59,8 +60,10 @@ impl Secured {
             }
             return Some(Kept);
         }
-        let Some(Stay { zone, .. }) = &self.0 else { return Some(Kept) };
-        let is_out = |fix: &Fix| zones().all(|it| scene.is_clear_of(it, fix.point));
+        let Some(Stay { zone, place }) = &self.0 else { return Some(Kept) };
+        let is_out = |fix: &Fix| {
+            zones().all(|it| scene.is_clear_of(it, fix.point) && !may_be_in(scene, it, fix, *place))
+        };
         let few = scene.last_few().filter(|it| it.iter().all(is_out))?;
         Some(Broken(few[0], format!("it has left {}", scene.rules().zone_name(zone))))
     }

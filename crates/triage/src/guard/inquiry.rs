@@ -4,6 +4,7 @@ use convoy_core::evidence::{Ask, Evidence};
 use convoy_core::{Fix, Millis, Point, Vehicle};
 
 use super::LOOK_BACK_MS;
+use super::accuracy::Leaving;
 use super::lonely::Doubt;
 use super::rule::Finding::Broken;
 use super::rule::Rule;
@@ -26,6 +27,8 @@ pub enum Inquiry {
     Company(Vec<Doubt>),
     /// How some trackers came to repeat a position.
     Repeats,
+    /// How accurate the fixes are of some that seem to have left their secure zones.
+    Exits(Vec<Leaving>),
 }
 
 impl Round {
@@ -54,6 +57,9 @@ impl State {
         let tracks = &evidence.tracks;
         let track_of = |vehicle| tracks.get(vehicle).map_or(&[][..], |it| it);
         match inquiry {
+            Inquiry::Exits(all) => round.take_exits(all, tracks),
+            // A later slice asks again.
+            _ if evidence.is_given_up => {}
             Inquiry::Departure { vehicle, place, departure, ref follower } => {
                 self.take_departure(
                     round,

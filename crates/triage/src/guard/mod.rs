@@ -4,6 +4,7 @@
 //! saved only when it changes, and it does not while the vehicle drives and reports as it should.
 //! Without a limit from a plan, a stop or a dark tracker is raised only in a lonely place.
 
+mod accuracy;
 mod asleep;
 mod behind;
 pub mod calls;
@@ -80,6 +81,7 @@ pub struct Patrol {
     /// Those whose ways are to be compared with their suspects', each with the turns at stake.
     suspicious: Vec<(usize, Vehicle)>,
     pub inquiries: Vec<(Inquiry, Ask)>,
+    exits: Vec<accuracy::Leaving>,
     /// Those that may be frozen or parked, each with the first of its repeats.
     repeaters: Vec<(Millis, Vehicle)>,
 }
@@ -180,6 +182,7 @@ impl State {
         drop(known);
         round.choose_doubts();
         round.inquire_into_repeats();
+        round.inquire_into_exits();
         changed.into_iter().for_each(|(vehicle, guard)| self.guards.put(vehicle, guard));
     }
 

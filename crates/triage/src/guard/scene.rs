@@ -12,7 +12,7 @@ use crate::machine::Round;
 use crate::{At, Orders};
 
 /// A vehicle is out of a zone only this far from it, so that noise at the fence raises nothing.
-const FENCE_M: f64 = 30.0;
+const FENCE_M: f64 = Fix::USUAL_ERROR_M as f64;
 /// Nearer to the fence than this, it is inside only once it has stayed for [`LEG_MS`].
 pub const DEEP_M: f64 = 20.0;
 /// It is back in its corridor only within this part of the width.

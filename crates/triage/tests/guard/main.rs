@@ -2,6 +2,7 @@
 //!
 //! `GUARD_SEEDS` is how many trackers each story gets.
 
+mod accuracy;
 mod crowds;
 mod edits;
 mod erased;

@@ -208,7 +208,7 @@ impl Run {
             fix.heading_cdeg = heading_cdeg(heading.scaled(at, 100.0)?);
         }
         if let Some(accuracy) = cells(Field::Accuracy) {
-            accuracy.scaled(at, 100.0).filter(|&cm| options.is_accurate(cm))?;
+            fix.state_accuracy(accuracy.scaled(at, 100.0).filter(|&cm| options.is_accurate(cm))?);
         }
         if let Some(satellites) = cells(Field::Satellites) {
             satellites.scaled(at, 1.0).filter(|&count| options.has_satellites(count))?;

@@ -280,3 +280,33 @@ fn a_split_ends_although_a_founder_of_its_logs_has_died_for_good() {
         assert!(summary.slowest_alert_ms < 2_000, "{summary:?}");
     });
 }
+
+#[test]
+fn a_stated_accuracy_is_read_back_before_and_after_its_fix_is_filed_or_moved() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let (node, settings) = (cluster.node(0).unwrap(), cluster.charter().settings);
+        let fleet = Vec::from_iter((0..12).map(|number| Vehicle::from(format!("truck-{number}"))));
+        let (from_ms, stated_m) = (cluster.now_ms(), [150, 5, 31, 0, 2_000]);
+        for accuracy_m in stated_m {
+            let mut fix = Fix::new(cluster.now_ms(), Point::from_degrees(1.0, 1.0));
+            fix.state_accuracy(100 * accuracy_m);
+            assert_eq!(offer(&cluster, &fleet, fix).await, [Verdict::Saved; 12]);
+            sleep(seconds(0.1)).await;
+        }
+        let slice = settings.slice_of(cluster.now_ms());
+        let (times_ms, vehicles) =
+            (from_ms..settings.end_of(slice), fleet.iter().cloned().collect());
+        let ask = Ask { slice, times_ms, vehicles, with_speeds: true, ..Ask::default() };
+        cluster.until("the slice is out", |it| it.published >= slice).await;
+        for count in [3, 7, 2] {
+            resize(&cluster, count).await;
+            let tracks = node.evidence(ask.clone()).await.unwrap().tracks;
+            let found = Vec::from_iter(
+                tracks.values().map(|it| Vec::from_iter(it.iter().map(Fix::accuracy_m))),
+            );
+            assert_eq!(found, [[Some(150), None, Some(31), None, Some(2_000)]; 12]);
+            sleep(seconds(15.0)).await;
+        }
+    });
+}
