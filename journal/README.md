@@ -121,6 +121,7 @@ found it, its cause, the fix and what that cost.
 | [triage-as-a-function](triage-as-a-function.md) | Triage as a state machine over the sealed input, and the corpus that scores its rules. |
 | [sleepers](sleepers.md) | A table of where each vehicle fell silent, in place of the guard's search of history. |
 | [silences-by-fix-times](silences-by-fix-times.md) | Gaps, outages, refusals and setting off, judged the same for any tracker; and when the first day begins. |
+| [stated-accuracy](stated-accuracy.md) | Holding an `exit` against its fixes' accuracy, at no cost to other fixes. |
 | [guarding-a-load](guarding-a-load.md) | Plans, alarms, tails and `nearby`. |
 | [tails-by-their-way](tails-by-their-way.md) | Telling a tail from a town's other traffic. |
 | [tenants](tenants.md) | One door for tenants, tokens and sign-in. |

@@ -56,5 +56,6 @@ Only watched vehicles raised `silent`. All guarded ones now do. Such a silence s
 ## The first day
 
 It began with triage's first slice. One row from two days before, or a cluster that waited a day for its feed, spent it with nothing learned.
+On 115 minutes of Warsaw's buses, such a row raised the gatherings from 12 to 54. They now stay 12.
 It now begins with the first group that stands, since only those teach places. Counting only the time with such groups would also
 cover a pilot before the real fleet. But a small fleet's first day would then last for months, and that day excuses groups whose members come and go.

@@ -10,7 +10,7 @@ State: fixed; see [sleepers](../sleepers.md). The rest describes release 0.6.1.
 
 **Fix** (`evidence_for` in `dispatch/src/triage/driver.rs`). If the hour is given up, the part on the disks is read. Only the trucks with under two fixes there stay due.
 
-**Test.** `tests/known-bugs/cluster/fixed/N433-dead-store-loses-an-exit.py`, which the tester saw fail.
+**Test.** A script that the tester saw fail. The one below has replaced it, and differs only in a longer sleep.
 
 **What is left.** A truck whose last fixes are in the failing store is missed if it wakes first, or once they are an hour old: `tests/known-bugs/cluster/fixed/N433-last-fixes-in-a-dead-store.py`.
 To wait for them stops all alerts. It takes a `history_local` of under an hour.

@@ -15,10 +15,10 @@ use crate::state::{State, walk};
 const DARK_WITHIN_MS: Millis = 3_600_000;
 
 impl Guard {
-    /// Whether it lacks a past, or may get a plan that secures it where it has fallen silent.
-    fn wants_rest(&self, silent_at_ms: Millis) -> bool {
+    /// Whether it has fallen silent, in no zone that a plan has secured so far.
+    fn sleeps_unsecured(&self, silent_at_ms: Millis) -> bool {
         let is_silent = self.contact.last.last().is_some_and(|fix| fix.time_ms < silent_at_ms);
-        !self.has_past || (is_silent && self.secured.0.is_none())
+        is_silent && self.secured.0.is_none()
     }
 
     /// Begins with a recent rest, as if it had seen those fixes.
@@ -47,12 +47,21 @@ impl Guard {
 }
 
 impl State {
-    /// The guarded vehicles whose rests a slice needs.
+    /// The guarded vehicles whose rests a slice needs: those that lack a past, and those that a plan
+    /// may secure where they sleep, unless a late position shows that they have left.
     pub fn sleepers(&self, round: &Round) -> BTreeSet<Vehicle> {
-        let (silent_at_ms, mut guards) =
-            (rest::silent_at_ms(&round.settings, round.slice), walk(&self.guards));
-        let wants_rest =
-            |vehicle: &&Vehicle| guards(vehicle).is_none_or(|it| it.wants_rest(silent_at_ms));
-        round.patrol.vehicles.iter().filter(wants_rest).cloned().collect()
+        let silent_at_ms = rest::silent_at_ms(&round.settings, round.slice);
+        let has_secure_zones = |vehicle| {
+            round.orders(vehicle).plans.iter().any(|(_, plan)| !plan.secure_zones.is_empty())
+        };
+        let (mut guards, mut sleepers) = (walk(&self.guards), BTreeSet::new());
+        for vehicle in &round.patrol.vehicles {
+            let known = guards(vehicle).filter(|guard| guard.has_past);
+            if known.is_none_or(|it| it.sleeps_unsecured(silent_at_ms) && has_secure_zones(vehicle))
+            {
+                sleepers.insert(vehicle.clone());
+            }
+        }
+        sleepers
     }
 }
