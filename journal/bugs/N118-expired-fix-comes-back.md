@@ -16,3 +16,7 @@ State: open. Four fixes were weighed, and none has been built.
 | Have compaction rewrite each late file without its repeats. | This is the right one. It needs other shards' files, a mark in the catalog, and a retention that waits for it. A mistake would delete kept positions. |
 
 **Expected failure.** `tests/known-bugs/open/N118-expired-fix-comes-back.py`.
+
+**What the fourth fix takes.** Dropping repeats soon after they arrive is not enough, since one may come a moment before its first expires. So retention must go in rounds:
+ingest refuses late rows from before the new start, every late row so far is adopted and sifted, and only then do the shards delete. Exports must meanwhile compare with files that are past the shown start.
+Sifting reads the timely files, so a dead store would hold up all retention. This belongs in the design of the files' merges, and has not been built.

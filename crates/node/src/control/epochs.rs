@@ -54,6 +54,10 @@ impl Call for BeginEpoch {
 
     async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<()> {
         let control = node.leading()?;
+        if control.has_started_empty() {
+            // It has no slices yet by which to date an epoch.
+            return Err(Fault::Elsewhere(None));
+        }
         if control.machine.state.lock().has_epoch(self.id) {
             return Ok(());
         }

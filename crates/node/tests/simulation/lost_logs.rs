@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, SHARDS};
-use crate::losses::{export, under_traffic};
+use crate::losses::{back_up, export, restart_from, under_traffic};
 use crate::runner::run_all;
 use crate::seconds;
 use crate::timelines::saves;
@@ -476,6 +476,33 @@ fn the_shards_go_on_with_their_fixes_without_any_copy_of_the_control_log() {
             assert!(after > if is_spared { before[shard] } else { 0 });
         }
         check_feed(&cluster, clients, lost_at).await;
+    });
+}
+
+#[test]
+fn a_restored_cluster_goes_on_without_any_copy_of_the_control_log() {
+    run_all(0..1, async |seed| {
+        let (cluster, clients, spared) = two_teams(seed).await;
+        clients.stop().await;
+        restart_from(&cluster, &back_up(&cluster, "then").await).await;
+        let (mut logs, node) = (cluster.heal().await.replicas, cluster.node(4).unwrap());
+        let before = saved_by_shard(&cluster).await;
+        replace_disks(&cluster, &[0, 1, 2]).await;
+        node.order(start_control()).await.unwrap();
+        sleep(seconds(10.0)).await;
+        logs.retain(|log| log.name != "control" && !spared.contains(&log.name));
+        let logs = logs.into_iter().map(|log| log.name).collect();
+        node.order(Order::StartEmpty { logs }).await.unwrap();
+        cluster.until("it runs", |it| Cluster::is_redundant(it) && it.lag_slices == 0).await;
+        for (shard, after) in saved_by_shard(&cluster).await.into_iter().enumerate() {
+            let is_spared = spared.contains(&format!("shard-{shard}"));
+            assert_eq!(after, if is_spared { before[shard] } else { 0 });
+        }
+        let epochs = node.epochs().await.unwrap();
+        assert!(
+            epochs.iter().all(|it| it.lost_from >= cluster.charter().first_slice),
+            "{epochs:?}"
+        );
     });
 }
 
