@@ -66,3 +66,20 @@ A record in each log's catalog would have let a log without objects upload to th
 ## The test
 
 `node/tests/simulation/compaction/going_back.rs` draws 12 steps for each seed, and checks the export and the tokens against a model after each.
+
+It runs 17 seeds, in about 80 s of one core; 82 more were run once. None found a fault in the code that landed. Faults were planted to see what it notices:
+
+| planted fault | seeds of 17 that fail | before each run began with a period, a wait and a backup |
+|---|---|---|
+| A restore keeps its backup's period | 4 | 2 |
+| A last copy keeps its period | 3 | 1 |
+| No erasure is repeated | 4 | 0 |
+| No revocation is repeated | 1 | 1 |
+| Expired objects are listed as lost | 0 | 0 |
+
+The model allows lost files too readily to notice the last, so a story in `restored.rs` covers it. That story, and those for N446, N484, L14, the catalog's leap and a last copy's shown start, each failed with its part of the fix turned off.
+
+With the real programs, the restore without its store kept 732 of 732 fixes, and the original with an unsorted store deleted none of 28 objects.
+A backup of 0.6.1 with a period and expired objects was restored and verified, and six nodes went on without their control log.
+
+**Cost.** `node/src/history` has grown by about 200 lines: the journal of periods went, and inheriting and the store's record came. Most of it is the many journals of erasures and revocations, which one set in the control log could replace.
