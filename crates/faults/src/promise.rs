@@ -7,6 +7,7 @@ use serde::Serialize;
 
 pub const ALERT_MS_MAX: i64 = 10_000;
 pub const STALL_MS_MAX: i64 = 3_000;
+pub const SOS_MS_MAX: i64 = 2_000;
 const EXAMPLES_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -48,11 +49,13 @@ pub enum Promise {
     IngestTime,
     /// No fix that was first sent over 3 s before its slice's close ends as `late`.
     Timely,
+    /// A saved SOS reaches boards and webhooks within 2 s, while its shard and the control log have leaders.
+    SosTime,
 }
 
 impl Promise {
     /// Those that a busy test machine can break.
-    pub const TIMED: &[Self] = &[Self::AlertTime, Self::IngestTime, Self::Timely];
+    pub const TIMED: &[Self] = &[Self::AlertTime, Self::IngestTime, Self::Timely, Self::SosTime];
 
     pub fn is_timed(self) -> bool {
         Self::TIMED.contains(&self)

@@ -84,16 +84,22 @@ impl Service for Node {
     }
 
     async fn save(&self, ticket: Ticket, fixes: FixBatch) -> Ingested {
+        let excess = self.ingest.alarm_rate.meter(ticket.token(), &fixes);
+        let fixes = excess.strip(fixes);
         let alarmed = read::bell::alarmed(&fixes);
         let mut ingested = ingest::gateway::save(&self.ingest, ticket, &fixes).await;
         read::erased::spare_stored(&self.reads, &fixes, &mut ingested).await;
         self.base.meters.count(&ingested.verdicts);
+        excess.defer(&mut ingested);
         read::bell::ring(&self.reads, alarmed).await;
         ingested
     }
 
-    async fn keep_alarms(&self, alarms: FixBatch) -> Ingested {
-        let ingested = ingest::gateway::keep_alarms(&self.ingest, &alarms).await;
+    async fn keep_alarms(&self, token: &str, alarms: FixBatch) -> Ingested {
+        let excess = self.ingest.alarm_rate.meter(convoy_service::token_hash(token), &alarms);
+        let alarms = excess.leave_out(&alarms);
+        let mut ingested = ingest::gateway::keep_alarms(&self.ingest, &alarms).await;
+        excess.put_back(&mut ingested);
         read::bell::ring(&self.reads, read::bell::alarmed(&alarms)).await;
         ingested
     }

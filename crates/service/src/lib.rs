@@ -29,7 +29,7 @@ use convoy_core::{RouteInput, Vehicle, Verdict};
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
-pub use admission::{Admission, Bounds, Source, Ticket};
+pub use admission::{Admission, Bounds, Source, Ticket, token_hash};
 pub use alarms::{AlarmQuery, AlarmRows, WantedAlarms};
 pub use charter::{
     CLUSTER_VERSIONS, Charter, ClusterVersion, FIFTH_VERSION, FIRST_VERSION, FOURTH_VERSION,
@@ -66,8 +66,8 @@ pub enum ServiceError {
     /// Retryable: these fixes' shards take others, but not them. HTTP 503.
     #[error("unavailable: a slice is being closed, or the cluster can take no more vehicles")]
     PutOff,
-    /// Retryable: these fixes are late, and there is no room to keep them now. HTTP 429.
-    #[error("overloaded: late positions wait for timely ones")]
+    /// Retryable: these fixes are late and there is no room to keep them now, or their alarms come too fast. HTTP 429.
+    #[error("overloaded: late positions wait for timely ones, and a flood of alarms for its turn")]
     Deferred,
 }
 
@@ -388,7 +388,7 @@ pub trait Service: Send + Sync + 'static {
     }
 
     /// Stores [unplaced](Fix::unplaced) alarms among the late fixes. It reads no history.
-    async fn keep_alarms(&self, alarms: FixBatch) -> Ingested {
+    async fn keep_alarms(&self, _token: &str, alarms: FixBatch) -> Ingested {
         Ingested::refused(alarms.len(), ServiceError::Deferred)
     }
 

@@ -59,7 +59,12 @@ pub struct Rescue(Vec<Alarm>);
 
 impl Rescue {
     /// `verdicts` are those of the body's fixes.
-    pub async fn run(service: &dyn Service, parsed: &Parsed, verdicts: &[Verdict]) -> Self {
+    pub async fn run(
+        service: &dyn Service,
+        token: &str,
+        parsed: &Parsed,
+        verdicts: &[Verdict],
+    ) -> Self {
         let (mut all, mut batch, mut asked) = (Vec::new(), FixBatch::default(), Vec::new());
         let stranded = stranded(parsed, verdicts);
         let has_timeless = stranded.iter().any(|it| matches!(it.2, Ok(Fix { time_ms: 0, .. })));
@@ -78,7 +83,7 @@ impl Rescue {
             all.push(Alarm { row, alarms, fate });
         }
         if !batch.is_empty() {
-            let verdicts = service.keep_alarms(batch).await.verdicts;
+            let verdicts = service.keep_alarms(token, batch).await.verdicts;
             for (at, verdict) in asked.into_iter().zip(verdicts) {
                 all[at].fate = match verdict {
                     Verdict::Kept => Fate::Stored,

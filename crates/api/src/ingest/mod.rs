@@ -97,7 +97,7 @@ async fn save_as(
     parse: impl FnOnce(&[u8]) -> Result<Parsed, ApiError> + Send + 'static,
     render: impl FnOnce(IngestAnswer, &Parsed) -> Vec<u8> + Send + 'static,
 ) -> Result<Bytes, ApiError> {
-    let (gateway, started) = (&api.gateway, Instant::now());
+    let (gateway, started, token) = (&api.gateway, Instant::now(), origin.source().token.to_owned());
     let bytes = body.len();
     let parse = move || {
         let mut parsed = parse(&body)?;
@@ -133,7 +133,7 @@ async fn save_as(
     };
     assert_eq!(ingested.verdicts.len(), parsed.fixes.len(), "each fix has one verdict");
     api.metrics.note_ack(started);
-    let rescue = Rescue::run(&*api.service, &parsed, &ingested.verdicts).await;
+    let rescue = Rescue::run(&*api.service, &token, &parsed, &ingested.verdicts).await;
     gateway.lost_alarms.inc_by(rescue.lost() as u64);
     let is_saved = |verdict: &&Verdict| matches!(verdict, Verdict::Saved | Verdict::Repeat);
     let saved = ingested.verdicts.iter().filter(is_saved).count();

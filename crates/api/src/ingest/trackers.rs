@@ -197,6 +197,7 @@ async fn answer(
     upload: Result<Upload, ApiError>,
     read: impl FnOnce(&str, &[u8]) -> Result<Vec<Report>, ApiError> + Send + 'static,
 ) -> Response {
+    let token = upload.as_ref().map(|it| it.token().to_owned()).unwrap_or_default();
     let received = async {
         let upload = upload?;
         let media_type = upload.media_type.clone();
@@ -211,7 +212,7 @@ async fn answer(
         }
         Err(error) if is_final(error.status) => {
             let of_query = read("", b"").unwrap_or_default();
-            return refuse_body(api, tenant, error, of_query).await.into_response();
+            return refuse_body(api, (&token, tenant), error, of_query).await.into_response();
         }
         Err(error) => return error.into_response(),
     };
@@ -247,7 +248,7 @@ fn refuse_unread(api: &Api, why: &str) -> Json<IngestAnswer> {
 /// Refuses a body that cannot be unpacked, once the alarm that its query alone may have is stored.
 async fn refuse_body(
     api: &Api,
-    tenant: Option<Tenant>,
+    (token, tenant): (&str, Option<Tenant>),
     error: ApiError,
     of_query: Vec<Report>,
 ) -> Result<Json<IngestAnswer>, ApiError> {
@@ -258,7 +259,7 @@ async fn refuse_body(
     if let Some(tenant) = tenant {
         parsed = tenant.claim(parsed);
     }
-    let rescue = Rescue::run(&*api.service, &parsed, &[]).await;
+    let rescue = Rescue::run(&*api.service, token, &parsed, &[]).await;
     if !rescue.is_final() {
         return Err(ServiceError::Unavailable("an alarm is not known to be saved".into()).into());
     }

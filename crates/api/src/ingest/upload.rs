@@ -139,6 +139,11 @@ impl FromRequest<Arc<Api>> for Upload {
 }
 
 impl Upload {
+    /// The name of its sender's token.
+    pub fn token(&self) -> &str {
+        &self.origin.token
+    }
+
     /// For a stream, whose frames are no retries of its request.
     pub fn into_source(self) -> Arc<Origin> {
         Origin { request_key: None, ..self.origin }.into()

@@ -279,7 +279,7 @@ impl Service for Fake {
         Ingested { retry_cause: verdicts.contains(&Verdict::Retry).then_some(cause), verdicts }
     }
 
-    async fn keep_alarms(&self, alarms: FixBatch) -> Ingested {
+    async fn keep_alarms(&self, _: &str, alarms: FixBatch) -> Ingested {
         let kept = &mut self.script.lock().kept_alarms;
         alarms.iter().for_each(|(vehicle, fix)| kept.push_any(vehicle, &fix).unwrap());
         Ingested { verdicts: vec![Verdict::Kept; alarms.len()], retry_cause: None }

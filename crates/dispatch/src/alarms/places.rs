@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use convoy_core::evidence::Tracks;
+use convoy_core::evidence::{Ask, Tracks};
 use convoy_core::{Fix, Millis, Settings, Vehicle};
 use convoy_service::{Result, Service, ServiceError};
 use convoy_triage::ledger::PLACE_AHEAD_MS;
@@ -71,6 +71,16 @@ impl<'a> Places<'a> {
         }
     }
 
+    /// Where the shards remember some vehicles to have fallen silent, and their latest late positions.
+    async fn last_heard(&self, vehicles: BTreeSet<Vehicle>) -> Result<Vec<(Vehicle, Vec<Fix>)>> {
+        // The shards may have yet to seal the slice that has just closed.
+        let slice = self.settings.closed_at(self.service.now_ms()) - 1;
+        let found =
+            self.service.evidence(Ask { slice, sleepers: vehicles, ..Ask::default() }).await?;
+        let late = found.last_late.into_iter().map(|(vehicle, fix)| (vehicle, vec![fix]));
+        Ok(found.rests.into_iter().chain(late).collect())
+    }
+
     /// What can be had within [`WAIT`] for the vehicles of some rows.
     pub async fn at_once(&self, rows: &[Found]) -> Tracks {
         let deadline = Instant::now() + WAIT;
@@ -92,22 +102,32 @@ impl<'a> Places<'a> {
             let _turn = self.reads.acquire().await.ok()?;
             Some((vehicle, self.stored(vehicle, span_ms).await.ok()?))
         };
+        if spans_ms.is_empty() {
+            return tracks;
+        }
+        let last_heard = self.last_heard(spans_ms.keys().map(|it| (*it).clone()).collect());
         let reads = spans_ms.into_iter().map(|it| timeout_at(deadline, read(it)));
-        for (vehicle, track) in join_all(reads).await.into_iter().flatten().flatten() {
-            tracks.entry(vehicle.clone()).or_default().extend(track);
+        let (stored, last_heard) = tokio::join!(join_all(reads), timeout_at(deadline, last_heard));
+        let stored = stored.into_iter().flatten().flatten().map(|it| (it.0.clone(), it.1));
+        for (vehicle, track) in stored.chain(last_heard.into_iter().flatten().flatten()) {
+            tracks.entry(vehicle).or_default().extend(track);
         }
         tracks
     }
 
     /// The positions around a press, and whether all that were sought could be read.
     pub async fn at_leisure(&self, vehicle: &Vehicle, time_ms: Millis) -> (Vec<Fix>, bool) {
-        let (mut track, mut until_ms) = (Vec::new(), time_ms + PLACE_AHEAD_MS);
+        let Ok(last_heard) = self.last_heard([vehicle.clone()].into()).await else {
+            return (Vec::new(), false);
+        };
+        let mut track = Vec::from_iter(last_heard.into_iter().flat_map(|it| it.1));
+        let mut until_ms = time_ms + PLACE_AHEAD_MS;
         for from_ms in BACK_MS.map(|it| time_ms - it) {
             match self.stored(vehicle, [from_ms, until_ms]).await {
                 Ok(more) => track.extend(more),
                 Err(_) => return (track, false),
             }
-            if track.iter().any(|it| it.time_ms <= time_ms) {
+            if track.iter().any(|it| (from_ms..=time_ms).contains(&it.time_ms)) {
                 break;
             }
             until_ms = from_ms;

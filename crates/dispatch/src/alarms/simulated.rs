@@ -10,6 +10,7 @@ use convoy_simulation::cluster::Cluster;
 use convoy_simulation::{runner, seconds};
 use convoy_triage::ledger::{AlarmEntry, AlarmNews};
 use convoy_triage::{Assessment, Entry, Rule};
+use futures::TryStreamExt;
 use parking_lot::Mutex;
 use rand::prelude::*;
 use tokio::task::JoinSet;
@@ -38,7 +39,7 @@ async fn send(node: &dyn Service, vehicle: &str, fix: Fix) -> bool {
     let mut batch = FixBatch::default();
     batch.push_any(vehicle.as_bytes(), &fix).unwrap();
     let ingested = match fix.is_unplaced() {
-        true => node.keep_alarms(batch).await,
+        true => node.keep_alarms("", batch).await,
         false => node.ingest("", batch).await,
     };
     matches!(ingested.verdicts[..], [Verdict::Saved | Verdict::Kept | Verdict::Repeat])
@@ -173,13 +174,14 @@ fn an_sos_of_any_vehicle_is_hidden_only_by_a_mute_that_names_it_and_only_while_t
 }
 
 /// With the second seed its positions are late. With the third the press is two hours late (N162),
-/// and with the fourth its vehicle has been silent for three hours.
+/// and with the fourth its vehicle has been silent for nine hours. With the fifth it is late, and from
+/// amid a long silence, so that its place is found only after its entry.
 #[test]
 fn a_press_without_a_position_is_entered_and_published_where_its_vehicle_was() {
-    runner::run_all(0..4, async |seed| {
+    runner::run_all(0..5, async |seed| {
         let cluster = Cluster::found(seed, 3).await;
         let (node, _duties) = (cluster.node(0).unwrap(), start_all(&cluster));
-        let late_ms = [0, 70_000, 7_200_000, 10_800_000][seed as usize];
+        let late_ms = [0, 70_000, 7_200_000, 32_400_000, 18_000_000][seed as usize];
         let mut track = Vec::new();
         for step in 0..6 {
             let place = Point::from_degrees(1.0, 1.0 + 0.005 * f64::from(step));
@@ -187,13 +189,22 @@ fn a_press_without_a_position_is_entered_and_published_where_its_vehicle_was() {
             assert!(send(&*node, "lone", track[step as usize]).await);
             pass(&cluster, 30).await;
         }
-        let (time_ms, last) =
-            if seed == 3 { (cluster.now_ms(), track[5]) } else { (track[2].time_ms + 9, track[2]) };
+        let (time_ms, last) = match seed {
+            3 => (cluster.now_ms(), track[5]),
+            4 => (cluster.now_ms() - 7_200_000, track[5]),
+            _ => (track[2].time_ms + 9, track[2]),
+        };
+        if seed == 4 {
+            assert!(
+                send(&*node, "lone", Fix::new(cluster.now_ms() - 70_000, track[0].point)).await
+            );
+            pass(&cluster, 30).await;
+        }
         assert!(send(&*node, "lone", Fix::unplaced(Some(time_ms), Alarms::SOS)).await);
         pass(&cluster, 40).await;
 
         let entered = Vec::from_iter(alerts(&*node).await.iter().map(|it| it.place));
-        let unplaced = (seed == 3).then_some(Point::default());
+        let unplaced = (seed == 4).then_some(Point::default());
         assert_eq!(entered, Vec::from_iter(unplaced.into_iter().chain([last.point])));
         let published = verified_feed(node).await.pop().unwrap().assessment;
         assert_eq!(published.raised_at, Some(last.point));
@@ -230,6 +241,59 @@ fn a_press_is_entered_and_published_though_the_one_before_it_has_been_erased() {
             last.assessment.raised_at,
             Some(Point::default()),
             "an erased fix has placed it"
+        );
+    });
+}
+
+#[test]
+fn a_flood_gets_retry_and_delays_neither_its_own_positions_nor_another_tokens_sos() {
+    runner::run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let (node, _duties) = (cluster.node(0).unwrap(), start_all(&cluster));
+        pass(&cluster, 60).await;
+        let (mut flood, from_ms) = (FixBatch::default(), cluster.now_ms());
+        for number in 0..5_000 {
+            let place = Point::from_degrees(1.0, 0.01 * f64::from(number));
+            let fix = Fix { point: place, ..sos_at(from_ms) };
+            flood.push(format!("v{number}").as_bytes(), &fix).unwrap();
+        }
+        let verdicts = node.ingest("fleet", flood.clone()).await.verdicts;
+        let is_deferred = Vec::from_iter(verdicts.iter().map(|it| *it == Verdict::Deferred));
+        assert_eq!(verdicts.iter().filter(|it| **it == Verdict::Saved).count(), 2_000);
+        assert!(send(&*node, "lone", sos_at(cluster.now_ms())).await);
+        sleep(seconds(1.0)).await;
+        let entered = entries(&*node).await;
+        assert!(entered.len() == 2_001 && entered.iter().any(|it| it.vehicle == "lone"));
+
+        let saved = node.export(from_ms, cluster.now_ms()).await.unwrap();
+        let saved = saved.try_collect::<Vec<_>>().await.unwrap();
+        assert_eq!(saved.iter().flat_map(|it| it.iter()).count(), 5_001);
+        let again = node.ingest("fleet", flood.select(&is_deferred)).await.verdicts;
+        let taken = again.iter().filter(|it| !it.must_be_retried()).count();
+        assert!((50..200).contains(&taken), "{taken}");
+        pass(&cluster, 20).await;
+        assert_eq!(alerts(&*node).await.len(), 2_001 + taken);
+    });
+}
+
+#[test]
+fn an_sos_that_nobody_has_acknowledged_stays_first_after_its_end() {
+    runner::run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let (node, _duties) = (cluster.node(0).unwrap(), start_all(&cluster));
+        node.change_records(Tags::from_csv(WATCHED).records()).await.unwrap();
+        assert!(send(&*node, "plain", sos_at(cluster.now_ms())).await);
+        pass(&cluster, 700).await;
+        let tow = Fix { alarms: Alarms::parse(b"tow"), ..sos_at(cluster.now_ms()) };
+        assert!(send(&*node, "lone", tow).await);
+        pass(&cluster, 5).await;
+        let (desk, _board) = desk(&cluster, 0).await;
+        let shown = shown(&desk, Section::Attention).await.into_iter().map(|it| it.summary);
+        let shown =
+            shown.map(|it| (it.vehicles[0].to_string(), it.ranking.priority, it.ended.is_some()));
+        assert_eq!(
+            Vec::from_iter(shown),
+            [("plain".into(), 20, true), ("lone".into(), 120, false)]
         );
     });
 }

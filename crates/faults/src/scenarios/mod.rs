@@ -11,6 +11,7 @@ mod members;
 mod ranges;
 mod routes;
 mod slow;
+mod sos;
 mod strikes;
 mod swamped;
 mod zones;
@@ -105,6 +106,7 @@ pub fn all() -> Vec<Scenario> {
     all.extend(slow::all());
     all.extend(links::all());
     all.extend([
+        scenario("sos", sos::SHAPE, |lab| sos::stalls_and_failovers(lab).boxed()),
         scenario("history", history::SHAPE, |lab| history::cuts(lab).boxed()),
         scenario("dead-for-good", Shape { nodes: 4, ..PLAIN }, |lab| members::dead(lab).boxed()),
         scenario("routes-long-slices", routes::LONG_SLICES, |lab| routes::seeded(lab, 1).boxed()),

@@ -10,6 +10,7 @@
 //! [`ahead`] of the clock is not sent on. One whose slice has closed takes another way ([`late`]).
 
 pub mod ahead;
+mod alarm_rate;
 mod erased;
 mod forward;
 pub mod gateway;
@@ -65,6 +66,7 @@ pub struct IngestNode {
     rooms: newcomers::Rooms,
     old_orders: unnamed::Cache,
     refusals: refused::Refusals,
+    pub alarm_rate: alarm_rate::AlarmRate,
 }
 
 crate::base::part!(IngestNode);
@@ -86,6 +88,7 @@ impl IngestNode {
             leader: Default::default(),
             overdue: Default::default(),
             rooms: Default::default(),
+            alarm_rate: Default::default(),
             old_orders: Default::default(),
             refusals: Default::default(),
         })

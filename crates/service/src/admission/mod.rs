@@ -64,6 +64,11 @@ pub struct Ticket {
     token: Option<u64>,
 }
 
+/// What stands for a token's name, if there is one.
+pub fn token_hash(token: &str) -> Option<u64> {
+    (!token.is_empty()).then(|| xxh3_64(token.as_bytes()))
+}
+
 impl State {
     /// Wakes those that may go on. Says whether `own` is one of them.
     fn grant(&mut self, own: Option<Id>, now: Instant) -> bool {
@@ -91,7 +96,7 @@ impl Admission {
     /// Waits until a request of about so many fixes may be read.
     pub async fn admit(&self, source: Source<'_>, fixes: usize) -> Result<Ticket> {
         let (id, turn) = self.queue(|window, _| window.arrive(source, fixes));
-        let token = (!source.token.is_empty()).then(|| xxh3_64(source.token.as_bytes()));
+        let token = token_hash(source.token);
         let ticket = Ticket { admission: self.clone(), id, token };
         self.wait(turn, UNREAD_WAIT_MAX).await.map(|()| ticket)
     }

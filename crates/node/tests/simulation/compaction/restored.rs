@@ -1427,7 +1427,7 @@ fn a_restores_dead_store_delays_no_alarm_without_a_position() {
         for time_ms in [now_ms, now_ms - 600_000] {
             alarms.push_any(b"t", &Fix::unplaced(Some(time_ms), Alarms::SOS)).unwrap();
         }
-        assert_eq!(node.keep_alarms(alarms).await.verdicts, [Verdict::Kept, Verdict::Deferred]);
+        assert_eq!(node.keep_alarms("", alarms).await.verdicts, [Verdict::Kept, Verdict::Deferred]);
     });
 }
 
