@@ -97,7 +97,8 @@ async fn save_as(
     parse: impl FnOnce(&[u8]) -> Result<Parsed, ApiError> + Send + 'static,
     render: impl FnOnce(IngestAnswer, &Parsed) -> Vec<u8> + Send + 'static,
 ) -> Result<Bytes, ApiError> {
-    let (gateway, started, token) = (&api.gateway, Instant::now(), origin.source().token.to_owned());
+    let (gateway, started, token) =
+        (&api.gateway, Instant::now(), origin.source().token.to_owned());
     let bytes = body.len();
     let parse = move || {
         let mut parsed = parse(&body)?;

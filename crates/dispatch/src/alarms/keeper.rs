@@ -4,7 +4,7 @@
 //! read at once, and each seal has all the slice's read, in case a ring was lost. Rows with an SOS
 //! have reads of their own, and more room in a commit, so that other alarms do not hold them up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +39,8 @@ const UNSAVED_BYTES_MAX: usize = 128 << 10;
 const SHEETS_BYTES_MAX: usize = 32 << 20;
 /// So many places are sought at once, after their presses have been entered.
 const SEARCHES_MAX: usize = 4;
+/// After a search has failed.
+const SEARCH_GAP: Duration = Duration::from_secs(1);
 
 /// The vehicles whose rows are to be read on one shard. `None` is all of them.
 type Rung = Option<BTreeSet<Vehicle>>;
@@ -52,7 +54,7 @@ struct Keeper<'a> {
     /// By shard, and by whether it is for an SOS.
     rung: watch::Sender<BTreeMap<(usize, bool), Rung>>,
     /// The vehicles whose latest presses may have better places than they were entered with.
-    unplaced: watch::Sender<BTreeSet<Vehicle>>,
+    unplaced: watch::Sender<VecDeque<Vehicle>>,
     changed: Notify,
     committing: Notify,
     swept: Notify,
@@ -279,7 +281,11 @@ impl Keeper<'_> {
             it.row.fix.is_unplaced() && !self.places.is_placed(track, it.row.time_ms(&settings))
         };
         let unsure = waiting.into_iter().filter(is_unsure).map(|it| it.vehicle);
-        self.unplaced.send_modify(|it| it.extend(unsure));
+        self.unplaced.send_modify(|queue| {
+            let mut unsure = BTreeSet::from_iter(unsure);
+            queue.iter().for_each(|it| _ = unsure.remove(it));
+            queue.extend(unsure);
+        });
     }
 
     /// Looks for the places that could not be found at once.
@@ -287,22 +293,25 @@ impl Keeper<'_> {
         let next = |()| async {
             self.unplaced.subscribe().wait_for(|it| !it.is_empty()).await.ok();
             let mut vehicle = None;
-            self.unplaced.send_modify(|it| vehicle = it.pop_first());
+            self.unplaced.send_modify(|it| vehicle = it.pop_front());
             Some((vehicle?, ()))
         };
         let seek = |vehicle: Vehicle| async move {
             let unplaced_ms = || self.book.lock().sheet(&vehicle)?.unplaced_ms();
             let Some(time_ms) = unplaced_ms() else { return };
-            let (track, is_whole) = self.places.at_leisure(&vehicle, time_ms).await;
+            let Ok(track) = self.places.at_leisure(&vehicle, time_ms).await else {
+                sleep(SEARCH_GAP).await;
+                return self.unplaced.send_modify(|it| it.push_back(vehicle.clone()));
+            };
             let (rules, now_ms) = (self.rules().await, self.service.now_ms());
             let place = |book: &mut Book| {
-                book.amend(&*rules, &vehicle, |sheet, terms| sheet.place(terms, &track, now_ms))
+                // A press that has come meanwhile has a search of its own.
+                book.amend(&*rules, &vehicle, |sheet, terms| {
+                    (sheet.unplaced_ms() == Some(time_ms))
+                        .then(|| sheet.place(terms, &track, now_ms))?
+                })
             };
             self.write(false, place).await;
-            if !is_whole {
-                sleep(SHARDS_GAP).await;
-                self.unplaced.send_modify(|it| _ = it.insert(vehicle.clone()));
-            }
         };
         stream::unfold((), next).for_each_concurrent(SEARCHES_MAX, seek).await;
         unreachable!("it waits for more for ever")

@@ -98,40 +98,42 @@ impl<'a> Places<'a> {
                 spans_ms.insert(vehicle, [time_ms - BACK_MS[0], time_ms + PLACE_AHEAD_MS]);
             }
         }
-        let read = |(vehicle, span_ms)| async move {
-            let _turn = self.reads.acquire().await.ok()?;
-            Some((vehicle, self.stored(vehicle, span_ms).await.ok()?))
-        };
         if spans_ms.is_empty() {
             return tracks;
         }
+        let read = |(vehicle, span_ms)| async move {
+            let _turn = self.reads.acquire().await;
+            (vehicle, self.stored(vehicle, span_ms).await)
+        };
         let last_heard = self.last_heard(spans_ms.keys().map(|it| (*it).clone()).collect());
         let reads = spans_ms.into_iter().map(|it| timeout_at(deadline, read(it)));
         let (stored, last_heard) = tokio::join!(join_all(reads), timeout_at(deadline, last_heard));
-        let stored = stored.into_iter().flatten().flatten().map(|it| (it.0.clone(), it.1));
-        for (vehicle, track) in stored.chain(last_heard.into_iter().flatten().flatten()) {
+        let mut last_heard = Vec::from_iter(last_heard.into_iter().flatten().flatten());
+        for (vehicle, stored) in stored.into_iter().flatten() {
+            match stored {
+                Ok(track) => tracks.entry(vehicle.clone()).or_default().extend(track),
+                // A shard that refuses may have yet to learn of an erasure.
+                Err(_) => last_heard.retain(|it| it.0 != *vehicle),
+            }
+        }
+        for (vehicle, track) in last_heard {
             tracks.entry(vehicle).or_default().extend(track);
         }
         tracks
     }
 
-    /// The positions around a press, and whether all that were sought could be read.
-    pub async fn at_leisure(&self, vehicle: &Vehicle, time_ms: Millis) -> (Vec<Fix>, bool) {
-        let Ok(last_heard) = self.last_heard([vehicle.clone()].into()).await else {
-            return (Vec::new(), false);
-        };
+    /// The positions around a press.
+    pub async fn at_leisure(&self, vehicle: &Vehicle, time_ms: Millis) -> Result<Vec<Fix>> {
+        let last_heard = self.last_heard([vehicle.clone()].into()).await?;
         let mut track = Vec::from_iter(last_heard.into_iter().flat_map(|it| it.1));
         let mut until_ms = time_ms + PLACE_AHEAD_MS;
         for from_ms in BACK_MS.map(|it| time_ms - it) {
-            match self.stored(vehicle, [from_ms, until_ms]).await {
-                Ok(more) => track.extend(more),
-                Err(_) => return (track, false),
-            }
+            track.extend(self.stored(vehicle, [from_ms, until_ms]).await?);
             if track.iter().any(|it| (from_ms..=time_ms).contains(&it.time_ms)) {
                 break;
             }
             until_ms = from_ms;
         }
-        (track, true)
+        Ok(track)
     }
 }

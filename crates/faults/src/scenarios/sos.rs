@@ -32,7 +32,6 @@ pub const SHAPE: Shape = Shape {
     flags: &[
         "--cores=1",
         "--memory=1GiB",
-        "--founding-nodes=6",
         "--lateness-ms=6000",
         "--slice-ms=5000",
         "--duration-ms=20000",
