@@ -372,6 +372,13 @@ async fn inflict(cluster: &Cluster, duties: &mut [JoinSet<()>], seed: u64) -> Ve
         }
         outages.push([Instant::now(), Instant::now() + seconds(ELECTION_S)]);
         sleep(seconds(random.random_range(8.0..16.0))).await;
+        // A board that somebody opens only now has every alert.
+        let index = cluster.coordinator().expect("the control log has kept its majority");
+        let entered = alerts(&*cluster.node(index).unwrap()).await;
+        let (desk, _board) = desk(cluster, index).await;
+        let has_all =
+            move |board: &Board| entered.iter().all(|it| board.get(&it.incident).is_some());
+        assert!(desk.board.read(has_all).await.unwrap());
         for &index in victims {
             cluster.start(index).await;
             duties[index] = start_dispatch(cluster, index);
