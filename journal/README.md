@@ -80,6 +80,7 @@ found it, its cause, the fix and what that cost.
 | [archive-format](archive-format.md) | Compressing saved fixes. |
 | [history](history.md) | Keeping old files apart from the logs, merged and indexed. |
 | [late-positions](late-positions.md) | Keeping positions that come after their close, each once, and trackers' alarms. |
+| [alarm-ledger](alarm-ledger.md) | Deciding each alarm once, without waiting for a slice; the defaults for an SOS; floods. |
 | [alarms-at-the-door](alarms-at-the-door.md) | Why no request can drop an alarm in silence, whatever its size or shape. |
 | [going-back](going-back.md) | The epoch, why a restore turns retention off, expired objects, a lost control log, and a typo in the store. |
 | [erasure-outlasts-a-restore](erasure-outlasts-a-restore.md) | The journal that a restore replays, drills and takeovers, and what explains a missing object. |

@@ -1,6 +1,6 @@
 # N162: SOS after late fixes is misplaced
 
-State: partly fixed
+State: fixed by [the ledger of alarms](../alarm-ledger.md)
 
 **Found by** an independent tester (a model), on the fix that gave alarms an identity.
 

@@ -1,6 +1,6 @@
 # N401: `verify --triage` fails after an SOS during a watch of a few seconds
 
-State: open
+State: fixed by [the ledger of alarms](../alarm-ledger.md)
 
 **Found by** a developer (a model), from the cost of [N325's fix](N325-new-watch-delays-sos.md).
 
@@ -13,4 +13,4 @@ State: open
 So the inputs must record what was upheld, which changes their stored format. That is left to try.
 `--triage` checks from the first slice on, so one such SOS fails every later run with it. Plain `verify` is not affected.
 
-**Expected failure.** `tests/known-bugs/open/N401-verify-after-a-brief-watch.py`.
+**Expected failure.** `tests/known-bugs/cluster/fixed/N401-verify-after-a-brief-watch.py`.

@@ -1,6 +1,6 @@
 # N465: many saves of a large tag's plan delay every SOS by seconds
 
-State: open. No fix has been built.
+State: fixed by [the ledger of alarms](../alarm-ledger.md)
 
 **Found by** an independent tester (a model). It is a cost of N415's fix.
 

@@ -132,7 +132,8 @@ fn judge_kept(versions: &[Entry]) -> Result<(), (Promise, &'static str)> {
 }
 
 fn parse(line: &str) -> Option<(&str, Fix, Millis)> {
-    let mut fields = line.strip_suffix(',')?.rsplitn(7, ',');
+    let mut fields = line.rsplitn(8, ',');
+    let alarms = convoy_core::Alarms::parse(fields.next()?.as_bytes());
     let mut optional = || match fields.next()? {
         "" => Some(None),
         text => Some(Some(scaled(text, 2)?.try_into().ok()?)),
@@ -141,7 +142,11 @@ fn parse(line: &str) -> Option<(&str, Fix, Millis)> {
     let mut number = |places| scaled(fields.next()?, places);
     let (received_ms, lon_e7, lat_e7, time_ms) = (number(3)?, number(7)?, number(7)?, number(3)?);
     let point = Point { lat_e7: lat_e7.try_into().ok()?, lon_e7: lon_e7.try_into().ok()? };
-    Some((fields.next()?, Fix { speed_cms, heading_cdeg, ..Fix::new(time_ms, point) }, received_ms))
+    Some((
+        fields.next()?,
+        Fix { speed_cms, heading_cdeg, alarms, ..Fix::new(time_ms, point) },
+        received_ms,
+    ))
 }
 
 /// A decimal number of at most `places` places, times ten to that power.

@@ -34,9 +34,10 @@ pub struct Entry {
 
 pub fn fingerprint(vehicle: &[u8], fix: &Fix) -> (u64, u32) {
     let optional = |value: Option<u16>| value.map_or(-1, i32::from);
-    let Fix { time_ms, point, speed_cms, heading_cdeg, .. } = *fix;
+    let Fix { time_ms, point, speed_cms, heading_cdeg, alarms } = *fix;
     let content = [point.lat_e7, point.lon_e7, optional(speed_cms), optional(heading_cdeg)];
-    let content = xxh3_64(content.map(i32::to_le_bytes).as_flattened());
+    let content =
+        xxh3_64_with_seed(content.map(i32::to_le_bytes).as_flattened(), alarms.bare().bits());
     (xxh3_64_with_seed(vehicle, xxh3_64(&time_ms.to_le_bytes())), content as u32)
 }
 
