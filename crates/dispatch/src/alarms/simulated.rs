@@ -251,15 +251,26 @@ fn a_flood_gets_retry_and_delays_neither_its_own_positions_nor_another_tokens_so
         let cluster = Cluster::found(seed, 3).await;
         let (node, _duties) = (cluster.node(0).unwrap(), start_all(&cluster));
         pass(&cluster, 60).await;
-        let (mut flood, from_ms) = (FixBatch::default(), cluster.now_ms());
-        for number in 0..5_000 {
-            let place = Point::from_degrees(1.0, 0.01 * f64::from(number));
-            let fix = Fix { point: place, ..sos_at(from_ms) };
-            flood.push(format!("v{number}").as_bytes(), &fix).unwrap();
+        let fleet = |fix: Fix| {
+            let mut batch = FixBatch::default();
+            for number in 0..5_000 {
+                let point = Point::from_degrees(1.0, 0.01 * f64::from(number));
+                batch.push(format!("v{number}").as_bytes(), &Fix { point, ..fix }).unwrap();
+            }
+            batch
+        };
+        // A cluster takes only so many new vehicles at a time.
+        let plain = || fleet(Fix::new(cluster.now_ms(), Point::default()));
+        while node.ingest("fleet", plain()).await.retry_cause.is_some() {
+            pass(&cluster, 5).await;
         }
+        pass(&cluster, 5).await;
+        let from_ms = cluster.now_ms();
+        let flood = fleet(sos_at(from_ms));
         let verdicts = node.ingest("fleet", flood.clone()).await.verdicts;
         let is_deferred = Vec::from_iter(verdicts.iter().map(|it| *it == Verdict::Deferred));
         assert_eq!(verdicts.iter().filter(|it| **it == Verdict::Saved).count(), 2_000);
+        assert_eq!(is_deferred.iter().filter(|it| **it).count(), 3_000);
         assert!(send(&*node, "lone", sos_at(cluster.now_ms())).await);
         sleep(seconds(1.0)).await;
         let entered = entries(&*node).await;

@@ -135,10 +135,16 @@ pub async fn stalls_and_failovers(lab: &mut Lab) -> Result<()> {
     sleep(HOLD).await;
     let pressing = tokio::spawn(press(recorder.clone(), saved.clone(), stop.clone()));
     let (published, began) = (recorder.published(), Instant::now());
-    lab.suffer_together(Fault::Kill, &doomed, STALL).await?;
+    for node in doomed {
+        lab.strike(Fault::Kill, node).await?;
+    }
+    sleep(STALL).await;
     ensure!(recorder.published() <= published + 1, "the slices have not stalled");
     let during_stall = saved.lock().values().filter(|it| **it > began + HOLD).count();
     ensure!(during_stall >= 5, "only {during_stall} presses were saved during the stall");
+    for node in doomed {
+        lab.mend(Fault::Kill, node).await?;
+    }
     for fault in [Fault::Kill, Fault::Pause] {
         let coordinator = lab.holder(Role::Coordinator).await?;
         lab.suffer(fault, coordinator, HOLD).await?;
