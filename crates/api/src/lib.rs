@@ -22,6 +22,7 @@ mod named_fields;
 mod openapi;
 mod pieces;
 mod routes;
+mod seeded;
 mod serve;
 mod short_reads;
 mod status;

@@ -9,6 +9,7 @@ use convoy_service::Service;
 use convoy_service::wire::{RouteInputs, RouteInputsSaved};
 use tokio::time::timeout;
 
+use crate::seeded::Seed;
 use crate::{
     Allowed, ApiError, ApiState, Change, ErrorBody, JsonBody, Params, Tenant, log_read, scope,
 };
@@ -56,6 +57,16 @@ fn entry(by: Option<String>, at_ms: Millis, inputs: &[RouteInput]) -> Change {
     Change::new(by, at_ms, what, subject).with(Change::list(told))
 }
 
+async fn add(
+    service: &dyn Service,
+    by: Option<String>,
+    inputs: Vec<RouteInput>,
+) -> convoy_service::Result<()> {
+    let was = former(service, &inputs).await;
+    let change = entry(by, service.stamp_ms().await?, &inputs).replacing(was);
+    service.add_logged_route_inputs(inputs, change.append()).await
+}
+
 /// Checks every line, and saves them all or none.
 async fn save<N>(
     api: ApiState,
@@ -82,10 +93,14 @@ async fn save<N>(
     let service = &*api.service;
     if inputs.is_empty() {
         service.add_route_inputs(inputs).await?;
+    } else if are_trips {
+        let seed = Seed::of(lines);
+        if !seed.has_taught(service).await? {
+            add(service, by, inputs).await?;
+            seed.note_as_taught(service).await?;
+        }
     } else {
-        let was = former(service, &inputs).await;
-        let change = entry(by, service.stamp_ms().await?, &inputs).replacing(was);
-        service.add_logged_route_inputs(inputs, change.append()).await?;
+        add(service, by, inputs).await?;
     }
     Ok(Json(RouteInputsSaved { saved: lines.len() }))
 }

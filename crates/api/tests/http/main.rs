@@ -12,6 +12,7 @@ mod ingest;
 mod own_clock;
 mod reading;
 mod remains;
+mod seeds;
 mod sign_in;
 mod stream;
 mod tenant_feeds;

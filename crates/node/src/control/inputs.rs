@@ -304,17 +304,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "W19")]
-    fn open_w19_a_seed_of_many_requests_is_taken_once() {
-        let (mut inputs, requests) = (Inputs::default(), 0..5_000);
-        for time_ms in requests.clone().chain(requests) {
-            let trip = RouteInput::PastTrip(vec![(time_ms, Point::default())]);
-            inputs.push(&Bytes::from(encode(&vec![trip])), 0).unwrap();
-        }
-        assert_eq!(inputs.waiting(), 5_000, "W19");
-    }
-
-    #[test]
     fn the_same_past_trips_are_taken_once() {
         let trips = |time_ms| {
             Bytes::from(encode(&vec![RouteInput::PastTrip(vec![(time_ms, Point::default())])]))
