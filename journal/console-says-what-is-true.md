@@ -49,6 +49,9 @@ which changes the API and covers only mutes. What is left: if a colleague ends t
 
 ## Each page and export worked out facts for itself (C32, C34, C35)
 
+An alert's times were worked out three times: by the page, the CSV and the GeoJSON. Each alarm now has its stored time, from the ledger of alarms. `raised` is
+computed once, in the summary, and pages and exports show it with no arithmetic. That moves the API's `raised` from the slice's end to its close. A second field would have kept two answers to one question.
+
 The GeoJSON listed its fields by hand, and so lacked each that the page gained. It now is the summary. The CSV's facts follow it.
 A lone vehicle's motion is that of its last moment, so an ended alert has none, and an open one calls it "last seen".
 Keeping the motion at the raising would have needed a new stored field, and the explanation has that speed already.
@@ -67,3 +70,14 @@ The test checks that a path by the alert is drawn; the five cases were not run a
 
 Alerts that ended before had no speed or priority. It now runs from the start, and the record, the calls and the ingest path's
 look for tenants that woke it are gone.
+
+The cost was measured on release 0.6.1, where one tag switches triage on. Two lone nodes ran side by side, each with
+`convoy sim --preset peak --vehicles 100000 --duration-s 300` and the same seed, on four cores of a machine that was busy with builds.
+
+| seed | CPU without, s | with, s | peak memory without, MiB | with, MiB |
+|---|---|---|---|---|
+| 1 | 30.1 | 38.5 | 224 | 278 |
+| 2 | 38.7 | 42.0 | 218 | 279 |
+| 3 | 42.0 | 39.0 | 214 | 301 |
+
+So it takes 55 to 90 MiB, and about 3 s of CPU in 300, which is within the noise of these runs. Larger fleets were not measured.

@@ -15,7 +15,7 @@ const { url } = cluster.nodes[0];
 const watches = ["a", "b"].map((vehicle) => ({ vehicle, watched: true }));
 await cluster.ask("POST", "/v1/tags", watches);
 const { browser, page, faults } = await openBrowser();
-const { click, counted, visit } = handsOn(page);
+const { click, counted, exported, visit } = handsOn(page);
 
 /** @param {string} vehicle @returns {Promise<Summary | undefined>} */
 const waiting = async (vehicle) =>
@@ -83,5 +83,55 @@ test("Resolve does not cover an SOS that came after the click", async () => {
   await page.locator(".explanation", { hasText: "4 alarms in all" }).waitFor();
   await click("Resolve");
   await eventually("it is resolved", async () => !(await waiting("b")));
+  assert.deepEqual(faults, []);
+});
+
+test("each press keeps its one time, on the page and in both exports", async () => {
+  await press("b");
+  const { id } = (await waiting("b")) ?? assert.fail();
+  /** @returns {Promise<Detail>} */
+  const detail = () => cluster.ask("GET", `/v1/incidents/${id}`);
+  const before = (await detail()).timeline.map(({ at }) => at);
+  await cluster.ask("POST", `/v1/incidents/${id}/actions`, { state: "resolved" });
+  const pressedMs = cluster.now();
+  await press("b");
+  const { summary, timeline } = await detail();
+  const times = timeline.map(({ at }) => at);
+  assert.deepEqual(times, [...before, summary.raised]);
+  assert(Date.parse(summary.raised) >= pressedMs);
+
+  await visit(`${url}/#/incident/${id}`);
+  await page.getByText(/^Tracks from/).waitFor();
+  const shown = await page.locator(".timeline li:not(.deed) time").allInnerTexts();
+  const clock = (/** @type {string} */ at) => new Date(at).toLocaleTimeString("en-GB");
+  assert.deepEqual(
+    shown.map((it) => it.slice(-8)),
+    times.map(clock).reverse(),
+  );
+  const { properties } = JSON.parse(await exported("GeoJSON")).features[0];
+  assert.deepEqual([properties.raised, properties.timeline], [summary.raised, timeline]);
+  const events = [...(await exported("CSV")).matchAll(/,event,([^,]+)/g)];
+  assert.deepEqual(
+    events.map(([, at]) => at),
+    times,
+  );
+});
+
+test("a mute hides an SOS only if it names it, and its user has been warned", async () => {
+  await visit(`${url}/#/incident/${(await waiting("b"))?.id}`);
+  await page.locator(".members").getByText("b").waitFor();
+  await page.getByText("Mute these vehicles").click();
+  await click("Mute");
+  await page.getByText("Alarms still get through").waitFor();
+  assert(await waiting("b"));
+
+  await page.getByLabel("Alarms to hide").fill("sos");
+  let warning = "";
+  page.once("dialog", (dialog) => ((warning = dialog.message()), dialog.accept()));
+  await click("Mute");
+  await eventually("it is hidden", async () => !(await waiting("b")));
+  assert.match(warning, /nobody will be told of these alarms: sos/);
+  await visit(`${url}/#/zones`);
+  await page.getByText("Hides alarms: sos").waitFor();
   assert.deepEqual(faults, []);
 });

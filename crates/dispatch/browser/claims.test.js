@@ -52,6 +52,12 @@ test("an alert's exports have its owners and cargo", async () => {
   assert.deepEqual([properties.owners, properties.cargoes], [["Acme"], ["fuel"]]);
 });
 
+test("a convoy's exports say that it was raised when its page does", async () => {
+  const { facts, properties } = await exportsOf((await listed("vehicle=steady")).id);
+  assert.equal(facts.raised, properties.raised);
+  assert((await fact("Raised")).endsWith(new Date(facts.raised).toLocaleTimeString("en-GB")));
+});
+
 test("the exports of a group that never was an alert do not say that it was raised", async () => {
   const { facts, properties } = await exportsOf(
     (await listed("section=standing&vehicle=parked")).id,

@@ -153,7 +153,8 @@ test("an incident says when it stopped, how long it was, and when its alert came
   const stop = Date.parse(timeline.find(({ what }) => what.type === "changed")?.at ?? "");
   assert(stop >= fleet.startMs + 200_000);
   assert((await fact("Stopped")).endsWith(clock(stop)));
-  assert((await fact("Raised")).endsWith(clock(Date.parse(halted.raised) + 120_000)));
+  assert((await fact("Raised")).endsWith(clock(Date.parse(halted.raised))));
+  assert.equal(Date.parse(halted.raised), Date.parse(timeline[0].at) + 120_000);
 
   const parted = await alertOf("parts-0", (it) => it.ended !== null);
   await open(`incident/${parted.id}`);

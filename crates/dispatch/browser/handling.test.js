@@ -159,7 +159,8 @@ test("a GeoJSON file is imported whole with its names, or not at all", async () 
 });
 
 test("an old convoy opens where it is now, and its alert is marked where it was raised", async () => {
-  const raisedMs = Date.parse((await incidentOf("b0")).raised);
+  // Its place is that at the end of the slice, which is `lateness_ms` before the alert came.
+  const raisedMs = Date.parse((await incidentOf("b0")).started);
   await eventually("it is old", () => cluster.now() > raisedMs + STEP_MS + 300_000);
   await page.addInitScript(() => {
     const { arc, reset } = CanvasRenderingContext2D.prototype;

@@ -31,7 +31,9 @@ export function h(tag, properties = {}, ...children) {
  */
 export function fill(parent, ...children) {
   const look = (/** @type {Node} */ node) =>
-    node instanceof Element ? node.outerHTML.replace(/ aria-busy="true"| open=""/g, "") : node.nodeValue;
+    node instanceof Element
+      ? node.outerHTML.replace(/ aria-busy="true"| open=""/g, "")
+      : node.nodeValue;
   const old = new Map([...parent.childNodes].map((node) => [look(node), node]));
   const wanted = present(children).map((child) => {
     const node = typeof child === "string" ? new Text(child) : child;

@@ -40,25 +40,9 @@ export function clusterNow() {
     : Date.now();
 }
 
-/** When the slice that ended at this time closed, and its alerts came. @param {string} end */
-const closeOf = (end) => Date.parse(end) + (live.pulse?.charter.settings.lateness_ms ?? 0);
-
-/**
- * When an incident was raised by the slice with this end. An alarm does not wait for the close: it
- * came since the close before, and most likely at its own time.
- * @param {Summary} incident
- */
-export function raisedAt({ reason, since, raised }, end = raised) {
-  if (reason !== "alarm") return closeOf(end);
-  const earliest = closeOf(end) - (live.pulse?.charter.settings.slice_ms ?? 0);
-  return Math.min(Math.max(Date.parse(since), earliest), closeOf(end), clusterNow());
-}
-
 /** How long it has been open, or was. A halt counts from when the vehicle stopped. @param {Summary} incident */
 export function lastedMs(incident) {
   const { reason, since, started, ended } = incident;
-  if (reason === "alarm")
-    return (ended ? closeOf(ended) : clusterNow()) - raisedAt(incident, started);
   return (
     (ended ? Date.parse(ended) : clusterNow()) - Date.parse(reason === "halt" ? since : started)
   );

@@ -193,6 +193,7 @@ interface Mute {
   zone: string | null;
   tag: string | null;
   vehicles: string[];
+  alarms: string[];
   until: string;
   by: string;
   note: string;

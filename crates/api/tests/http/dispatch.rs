@@ -136,7 +136,7 @@ async fn an_old_convoy_is_found_although_its_group_had_stood_for_a_day() {
     assert_eq!((&found["alert"], &found["size"]), (&json!(true), &json!(7)));
     assert_eq!(
         [&found["raised"], &found["ended"]],
-        ["2026-06-02T08:00:20Z", "2026-06-02T08:00:30Z"]
+        ["2026-06-02T08:01:05Z", "2026-06-02T08:00:30Z"]
     );
 }
 

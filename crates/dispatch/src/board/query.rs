@@ -142,7 +142,7 @@ pub struct Summary {
     /// The end of the slice that started it, or the time of a tracker's first alarm.
     #[schema(value_type = String)]
     pub started: Timestamp,
-    /// The same, or when a standing group became a convoy, or the time of a tracker's latest alarm.
+    /// When its latest alert came: the close of that slice, or the time of a tracker's latest alarm.
     #[schema(value_type = String)]
     pub raised: Timestamp,
     /// Changes whenever it is raised again, as by another alarm. It is for an action's `if_raising`.
@@ -220,6 +220,9 @@ pub struct Detail {
     /// The hour under which an action on it is entered.
     #[serde(skip)]
     pub hour: convoy_service::Hour,
+    /// The slice in which it was last raised.
+    #[serde(skip)]
+    pub raised_in: Slice,
     #[serde(skip)]
     pub alarms: u32,
     /// The number of the action on it that is pinned.
@@ -338,6 +341,7 @@ impl Board {
 
     pub fn summary(&self, id: &IncidentId, incident: &Incident, actions: &[Action]) -> Summary {
         let end_of = |slice| stamp(self.settings.end_of(slice));
+        let close = stamp(self.settings.close_of(incident.raised.0));
         let decision = decision(incident, actions);
         let tagged = incident.vehicles.iter().take(MEMBERS_MAX).map(|it| self.rules.tags.of(it));
         let words = |of: fn(Tagged) -> &str| {
@@ -370,7 +374,7 @@ impl Board {
             lon: incident.place.lon(),
             zones: self.rules.zones_at(incident.place),
             started: presses::first_ms(incident).map_or(end_of(id.born), stamp),
-            raised: presses::latest_ms(incident).map_or(end_of(incident.raised.0), stamp),
+            raised: presses::latest_ms(incident).map_or(close, stamp),
             raising: incident.raising(),
             ended: incident.ended.map(end_of),
             reason: incident
@@ -408,6 +412,7 @@ impl Board {
             abridged: presses::is_abridged(incident),
             actions: actions[actions.len().saturating_sub(ACTIONS_MAX)..].to_vec(),
             published,
+            raised_in: incident.raised.0,
             alarms: incident.alarms(),
             shown_until: stamp(self.settings.end_of(self.published)),
             hour: crate::ledger::hour_of(&self.settings, self.closed(incident).unwrap_or(open_in)),

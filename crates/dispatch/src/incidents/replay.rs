@@ -56,19 +56,19 @@ pub fn window(
     settings: &Settings,
     now_ms: Millis,
 ) -> Range<Millis> {
+    let found_ms = settings.end_of(detail.raised_in).min(detail.summary.raised.as_millisecond());
     let lead_ms = match detail.summary.kind {
         IncidentKind::Route | IncidentKind::Pace | IncidentKind::Silent | IncidentKind::Guard => {
             TRIP_LEAD_MS
         }
         _ => {
             // One that has been raised anew is shown from its start, unless that is long ago.
-            let Summary { started, raised, .. } = &detail.summary;
-            let age_ms = raised.as_millisecond() - started.as_millisecond();
+            let age_ms = found_ms - detail.summary.started.as_millisecond();
             let lead_ms = settings.duration_ms + GROUP_LEAD_MS;
             if lead_ms + age_ms <= TRIP_LEAD_MS { lead_ms + age_ms } else { lead_ms }
         }
     };
-    let from_ms = query.from.map_or(detail.summary.raised.as_millisecond() - lead_ms, |it| it.0);
+    let from_ms = query.from.map_or(found_ms - lead_ms, |it| it.0);
     let over_ms = detail.summary.ended.map_or(now_ms, |end| end.as_millisecond() + TAIL_MS);
     let default_ms = from_ms.saturating_add(SPAN_MS_DEFAULT).min(over_ms).min(now_ms).max(from_ms);
     from_ms..query.until.map_or(default_ms, |it| it.0)
@@ -164,8 +164,7 @@ async fn read(
 ) -> Result<Replay, ApiError> {
     let (service, detail) = (&*dispatch.service, super::find(dispatch, id, tenant.clone()).await?);
     let charter = service.charter()?;
-    let raised = charter.settings.slice_of(detail.summary.raised.as_millisecond() - 1);
-    let window = window(query, &detail, &charter.at(raised).settings, service.now_ms());
+    let window = window(query, &detail, &charter.at(detail.raised_in).settings, service.now_ms());
     let cast = cast(&detail);
     let wanted = [cast.clone(), followers(&detail.summary)].concat();
     let mut whole = tracks(dispatch, wanted, &window, tenant.as_ref()).await?;

@@ -50,7 +50,7 @@ impl Ranking {
         let silence = assessment.and_then(|it| it.silence);
         let reasons = assessment.iter().flat_map(|it| &it.reasons);
         let earlier = assessment.iter().flat_map(|it| &it.earlier).map(|(id, raised)| {
-            EarlierIncident { id: id.to_string(), raised: stamp(settings.end_of(*raised)) }
+            EarlierIncident { id: id.to_string(), raised: stamp(settings.close_of(*raised)) }
         });
         let told = |why: &Reason| match why {
             // Its points count from the latest raising, and `since` from the start.

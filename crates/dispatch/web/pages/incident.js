@@ -24,7 +24,7 @@ import {
   symbol,
   toast,
 } from "../dom.js";
-import { lastedMs, raisedAt, watch } from "../live.js";
+import { lastedMs, watch } from "../live.js";
 import { hue } from "../map/layers.js";
 import {
   DEEDS,
@@ -98,9 +98,9 @@ function tell(what) {
 }
 
 /** Newest first. @param {Detail} detail */
-function timeline({ summary, timeline, actions, abridged }) {
+function timeline({ timeline, actions, abridged }) {
   const events = timeline.map(({ at, what }) => ({
-    at: summary.reason === "alarm" ? raisedAt(summary, at) : Date.parse(at),
+    at: Date.parse(at),
     tone: "",
     words: tell(what),
   }));
@@ -152,9 +152,7 @@ function heading(detail) {
       ["Priority", incident.alert && h("ul", {}, priority(incident))],
       ["Facts", facts(incident).join(", ")],
       ["Stopped", stopped(detail)],
-      incident.alert
-        ? ["Raised", clock(raisedAt(incident))]
-        : ["Detected", clock(raisedAt(incident, started))],
+      incident.alert ? ["Raised", clock(incident.raised)] : ["Detected", clock(started)],
       [ended ? "Last place" : "Place", whereabouts(incident)],
       ["Owners", incident.owners.join(", ")],
       ["Cargo", incident.cargoes.join(", ")],
@@ -299,7 +297,7 @@ export function incidentPage(main, signal, id) {
     show();
     if (!replay.until) refreshTracks();
     if (detail?.summary.reason !== "corridor") return;
-    const [since, raised] = [detail.summary.since, detail.summary.raised].map(Date.parse);
+    const [since, raised] = [detail.summary.since, detail.summary.started].map(Date.parse);
     plans = (await plansOf(detail.members[0])).filter(
       ([, it]) =>
         it.route && Date.parse(it.from) <= raised && !(Date.parse(it.until ?? "") <= since),

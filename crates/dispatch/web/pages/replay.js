@@ -2,7 +2,7 @@
 
 import { json } from "../api.js";
 import { button, causeOf, fill, h, options, tick, toast } from "../dom.js";
-import { clusterNow, live, on, raisedAt } from "../live.js";
+import { clusterNow, live, on } from "../live.js";
 import { MapView, project } from "../map/canvas.js";
 import { colour, disc, drawZones, hue, label, mark, stroke } from "../map/layers.js";
 import { clock } from "../words.js";
@@ -330,8 +330,7 @@ export class Replay {
     this.#clock.textContent = clock(this.time);
     this.#later.hidden = this.#isLive;
     const { incident } = this;
-    const flagged =
-      incident?.reason === "alarm" ? raisedAt(incident) : Date.parse(incident?.raised ?? "");
+    const flagged = Date.parse((incident?.alert ? incident.raised : incident?.started) ?? "");
     const share = (flagged - this.from) / (this.until - this.from);
     this.#flag.hidden = !(share >= 0 && share <= 1);
     this.#flag.style.left = `${share * 100}%`;
@@ -408,7 +407,7 @@ export class Replay {
     if (!incident?.alert || !incident.raised_at) return;
     const place = project([incident.raised_at.lon, incident.raised_at.lat]);
     const kind = incident.kind === "stationary" ? "convoy" : incident.kind;
-    const text = `Alert at ${clock(raisedAt(incident))}`;
+    const text = `Alert at ${clock(incident.raised)}`;
     mark(map, map.toScreen(place), kind, 10, false);
     label(map, map.toScreen(place), text, colour("text"), 17);
     const [x, y] = map.toScreen(place);

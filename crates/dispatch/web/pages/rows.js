@@ -2,7 +2,7 @@
 
 import { act, incidentLink, mayAct, ownName, send } from "../api.js";
 import { button, chip, fill, h, slot, symbol, tick, toast } from "../dom.js";
-import { clusterNow, raisedAt } from "../live.js";
+import { clusterNow } from "../live.js";
 import { project } from "../map/canvas.js";
 import {
   DEEDS,
@@ -99,7 +99,7 @@ class Row {
   }
 
   renewAge() {
-    const raised = raisedAt(this.incident);
+    const raised = Date.parse(this.incident.raised);
     this.#age.title = clock(raised);
     const ageMs = clusterNow() - raised;
     fill(this.#age, ageMs < 60_000 ? "under 1 min ago" : `${span(ageMs)} ago`);

@@ -25,6 +25,7 @@ import {
   form,
   h,
   options,
+  refuse,
   toast,
 } from "../dom.js";
 import { clusterNow, live, mutesInForce, on } from "../live.js";
@@ -54,12 +55,32 @@ const DURATIONS = [
 export function muteForm(key, target, ...fields) {
   const duration = draft(`duration of ${key}`, h("select", {}, options(DURATIONS)));
   const note = draft(key, h("input"));
+  const alarms = draft(`alarms of ${key}`, h("input", { placeholder: "None" }));
   const mute = async () => {
     const body = { ...target(), duration_s: Number(duration.value), by: ownName() };
-    await consume(note, (text) => send("POST", "/v1/mutes", { ...body, note: text }));
-    toast(`Muted for ${duration.selectedOptions[0].text}`);
+    const names = alarms.value
+      .split(/[,;|]/)
+      .map((it) => it.trim())
+      .filter(Boolean);
+    const length = duration.selectedOptions[0].text;
+    if (names.length && body.zone)
+      return refuse(alarms, "A zone's mute hides no alarms. Choose vehicles or a tag.");
+    const warning = `For ${length}, nobody will be told of these alarms: ${names.join(", ")}. Mute them?`;
+    if (names.length && !confirm(warning)) return;
+    await consume(note, (text) =>
+      send("POST", "/v1/mutes", { ...body, alarms: names, note: text }),
+    );
+    // The next mute must not hide them unasked.
+    Object.assign(alarms, { value: "" }).dispatchEvent(new Event("input"));
+    toast(`Muted for ${length}. ${names.length ? "Other alarms" : "Alarms"} still get through`);
   };
-  return form("Mute", mute, fields, h("div", "row", field("For", duration), field("Reason", note)));
+  return form(
+    "Mute",
+    mute,
+    fields,
+    h("div", "row", field("For", duration), field("Reason", note)),
+    field("Alarms to hide too, such as jamming", alarms),
+  );
 }
 
 /** @param {AbortSignal} signal */
@@ -246,7 +267,7 @@ function zoneRow(zone, map, isMuted, editor) {
  * It renews the row that a list has, since a click on a button that is being replaced is lost.
  * @param {Mute} mute @param {HTMLElement} list
  */
-function muteRow({ id, zone, tag, vehicles, until, by, note }, list) {
+function muteRow({ id, zone, tag, vehicles, alarms, until, by, note }, list) {
   const about = h(
     "div",
     "grow",
@@ -255,6 +276,7 @@ function muteRow({ id, zone, tag, vehicles, until, by, note }, list) {
       "line",
       zone ? `Zone: ${zone}` : tag ? `Tag: ${tag}` : some(vehicles.slice(0, 4), vehicles.length),
     ),
+    alarms.length > 0 && h("div", "problem", `Hides alarms: ${alarms.join(", ")}`),
     h(
       "div",
       "line quiet",
@@ -316,7 +338,7 @@ export function zonesPage(main, signal) {
   on("rules", signal, show);
   on("pulse", signal, show);
   const promise =
-    "A mute silences the list, the sound and webhooks. Everything is still recorded, and a group that drives out of a muted zone alerts.";
+    "A mute silences the list, the sound and webhooks. It hides only the alarms that it names. Everything is still recorded, and a group that drives out of a muted zone alerts.";
   const body = h(
     "div",
     "body",

@@ -254,7 +254,7 @@ async fn an_alert_in_the_middle_of_a_life_of_weeks_is_not_skipped() {
     cluster.publish(FIRST + 10 * day, Vec::new());
     let listed = cluster.node(false).list().await;
     assert_eq!(listed[&id]["section"], "attention");
-    let raised = crate::input::stamp(Settings::default().end_of(FIRST + 6 * day));
+    let raised = crate::input::stamp(Settings::default().close_of(FIRST + 6 * day));
     assert_eq!(listed[&id]["summary"]["raised"], json!(raised));
 }
 
