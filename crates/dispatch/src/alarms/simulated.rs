@@ -276,7 +276,8 @@ fn a_flood_gets_retry_and_delays_neither_its_own_positions_nor_another_tokens_so
         let entered = entries(&*node).await;
         assert!(entered.len() == 2_001 && entered.iter().any(|it| it.vehicle == "lone"));
 
-        let saved = node.export(from_ms, cluster.now_ms()).await.unwrap();
+        // A leader stamps by the earliest time that its clock may mean.
+        let saved = node.export(from_ms - 2_000, cluster.now_ms()).await.unwrap();
         let saved = saved.try_collect::<Vec<_>>().await.unwrap();
         assert_eq!(saved.iter().flat_map(|it| it.iter()).count(), 5_001);
         let again = node.ingest("fleet", flood.select(&is_deferred)).await.verdicts;
