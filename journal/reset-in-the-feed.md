@@ -70,3 +70,4 @@ The Kafka bridge is a reader of triage with a cursor, so only its partitions nee
 
 What is left is numbered from 900,000,000. So each later cursor within it shows that the loss was accepted, and no index names two events. The lost events of groups are bridged as the board does it.
 With the script's lost file, the topic had lacked 9 of 20 alarms, and now lacks none. At first a page that came from the cache ended in the middle of the loss, and the reader was refused a second time.
+A webhook is given the same cursor, and gets the same remains.

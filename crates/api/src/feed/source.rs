@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use convoy_core::{Roster, Slice, SliceEvents};
-use convoy_service::wire::{Cursor, Losses, WAY_ON};
+use convoy_service::wire::{Cursor, Losses, towards_remains};
 use convoy_service::{FeedPage, Result, Service, ServiceError};
 use convoy_triage::{Entry, Visit};
 use futures::FutureExt;
@@ -234,7 +234,7 @@ impl Source {
             if let Some(loss) = triaged.loss {
                 let steps_over = |it: &Dealing| it.steps_over(after + 1..=through);
                 if !self.dealing.as_ref().is_some_and(steps_over) && !form.is_remains {
-                    return Err(refusal(&loss, after));
+                    return Err(ServiceError::Rejected(towards_remains(&loss, after)));
                 }
                 is_lost = true;
             }
@@ -297,7 +297,7 @@ impl Source {
             (Err(ServiceError::Rejected(loss)), Some(triage)) => {
                 let after = self.or_oldest(after).await?;
                 if !form.is_remains {
-                    return Err(refusal(&loss, after));
+                    return Err(ServiceError::Rejected(towards_remains(&loss, after)));
                 }
                 Ok((triage.bridge_loss(after).await?, true))
             }
@@ -446,12 +446,6 @@ impl Source {
         cache.trim();
         cache.slices.peek(&(slice, form)).map(|(rendered, _)| rendered.clone())
     }
-}
-
-/// Detection and triage keep files of their own, so a reader of both must not skip the slices of a lost one.
-fn refusal(loss: &str, after: Slice) -> ServiceError {
-    let cause = loss.rsplit_once(WAY_ON).map_or(loss, |(cause, _)| cause);
-    ServiceError::Rejected(format!("{cause}{WAY_ON}{}", Cursor::before_remains(after + 1)))
 }
 
 /// Adds the ends of lost groups to a slice, and those groups to the roster of the slice before.

@@ -921,3 +921,38 @@ async fn a_lost_file_of_assessments_is_counted_by_endpoints_and_its_refusal_name
         json(after(way_on), 200).await;
     }
 }
+
+#[tokio::test]
+async fn an_endpoint_that_is_led_past_a_lost_file_of_events_gets_what_is_left() {
+    let node = open().await;
+    node.drive("truck", (0..=3).chain(12..20));
+    node.watch("truck", true).await;
+    let pager = Endpoint::new(&node, "pager", &json!({}), usize::MAX).await;
+    node.step(vec![start(0, "early")]).await;
+    pager.catch_up().await;
+    pager.inbox.lock().room = 1;
+    node.step(vec![start(1, "stuck")]).await;
+    pager.fail().await;
+    node.step_to(6).await;
+    node.step(vec![end(0, "early")]).await;
+    node.step(vec![start(8, "late")]).await;
+    node.step_to(16).await;
+    node.depose().await;
+    node.fake.script.lock().lost_events = FIRST + 6..FIRST + 15;
+    node.fake.script.lock().lost_groups = FIRST + 6..FIRST + 14;
+    pager.inbox.lock().room = usize::MAX;
+    node.elect();
+
+    let way_on = Cursor::before_remains(FIRST + 6).to_string();
+    pager.wait_for(|it| it["problem"].as_str().is_some_and(|it| it.ends_with(&way_on))).await;
+    pager.patch(json!({ "after": way_on })).await;
+    pager.catch_up().await;
+    let left = [
+        "group.ended early0",
+        "group.started late0",
+        "silence.ended truck",
+        "silence.started truck",
+    ];
+    assert_eq!(sorted(pager.heard().split_off(2)), left);
+    assert_eq!(pager.listed().await["lost_slices"], 9);
+}

@@ -287,8 +287,10 @@ pub(super) async fn check_cursor(
     if after.slice > now.slice {
         return Err(ServiceError::NotFound(format!("the feed ends at {now}")).into());
     }
-    service.feed(Some(after.through()), Duration::ZERO).await?;
-    Ok(())
+    match service.feed(Some(after.through()), Duration::ZERO).await {
+        Err(ServiceError::Rejected(_)) if after.is_in_remains() => Ok(()),
+        page => Ok(page.map(drop)?),
+    }
 }
 
 pub(super) fn unknown() -> ServiceError {

@@ -5,12 +5,13 @@
 
 use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_core::{Event, EventType, GroupChange, GroupEvent, Kind, Roster, Slice, SliceEvents};
-use convoy_service::wire::{Cursor, Losses};
-use convoy_service::{Charter, Result, ServiceError};
+use convoy_service::wire::{Cursor, Losses, towards_remains};
+use convoy_service::{Charter, FeedPage, Result, ServiceError};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -26,7 +27,7 @@ use super::state::{State, order};
 use super::{restated, voided};
 use crate::Dispatch;
 use crate::board::Board;
-use crate::losses::{exact_groups, next_with_groups};
+use crate::losses::{self, exact_groups, next_with_groups};
 use crate::rules::Rules;
 use crate::store::{self, Stored};
 use crate::triage::lost_groups;
@@ -85,6 +86,8 @@ struct Runner<'a> {
     roster: Option<Arc<Roster>>,
     /// Those of the page in hand.
     losses: Losses,
+    /// Its slices, if it has only what is left of them.
+    remains: Option<RangeInclusive<Slice>>,
 }
 
 impl<'a> Runner<'a> {
@@ -115,6 +118,7 @@ impl<'a> Runner<'a> {
             state,
             roster: None,
             losses: Losses::default(),
+            remains: None,
         })
     }
 
@@ -124,12 +128,7 @@ impl<'a> Runner<'a> {
             (&*self.dispatch.service, [endpoints::PREFIX, self.state.name].concat());
         loop {
             let after = self.state.progress.after.through();
-            let page = service.feed(Some(after), FEED_WAIT).await;
-            // The feed stops at a lost file, and its refusal names the cursor that gets past it.
-            if let Err(ServiceError::Rejected(cause)) = &page {
-                super::delivery::note_failure(&mut self.state, cause.clone(), Vec::new()).await?;
-            }
-            let page = page?;
+            let page = self.next_page().await?;
             if page.through <= after {
                 continue;
             }
@@ -155,6 +154,42 @@ impl<'a> Runner<'a> {
             }
             self.state.save().await?;
         }
+    }
+
+    /// It stops at a lost file, until an admin gives it the cursor that leads into what is left.
+    async fn next_page(&mut self) -> Result<FeedPage> {
+        let (dispatch, cursor) = (self.dispatch, self.state.progress.after);
+        let after = cursor.through();
+        let page = match dispatch.service.feed(Some(after), FEED_WAIT).await {
+            Err(ServiceError::Rejected(_)) if cursor.is_in_remains() => {
+                self.roster = Some(losses::groups(dispatch, after).await?);
+                losses::feed(dispatch, after, FEED_WAIT).await?
+            }
+            Err(ServiceError::Rejected(loss)) => {
+                let problem = towards_remains(&loss, after);
+                super::delivery::note_failure(&mut self.state, problem, Vec::new()).await?;
+                return Err(ServiceError::Rejected(loss));
+            }
+            page => page?,
+        };
+        self.remains = cursor.is_in_remains().then_some(after + 1..=page.through);
+        Ok(page)
+    }
+
+    fn first_index(&self, slice: Slice) -> u32 {
+        match &self.remains {
+            Some(remains) if remains.contains(&slice) => Cursor::REMAINS_INDEX,
+            _ => self.losses.first_index(slice),
+        }
+    }
+
+    /// How many of some slices that have been reached may have lost events or assessments.
+    fn lost_among(&self, slices: RangeInclusive<Slice>) -> i64 {
+        let of_events = match &self.remains {
+            Some(remains) => slices.clone().filter(|it| remains.contains(it)).count() as i64,
+            None => self.losses.count_among(slices.clone()),
+        };
+        self.assessed.lost_among(slices).max(of_events)
     }
 
     /// The first slice in which a message may be due, if none before `limit` has events.
@@ -249,7 +284,7 @@ impl<'a> Runner<'a> {
         let (endpoint, rules, judged) = (self.endpoint.clone(), rules.clone(), events.clone());
         let remembered = self.state.progress.remembered();
         let after = remembered.index.filter(|_| remembered.slice == events.slice);
-        let first_index = self.losses.first_index(events.slice);
+        let first_index = self.first_index(events.slice);
         let decide = move || {
             let judge =
                 Judge::new(&charter, (&endpoint.filter, &rules), judged.slice, &assessed, &before);
@@ -264,16 +299,15 @@ impl<'a> Runner<'a> {
 
     /// Delivers a slice's events, the held ones that it lets go, and what triage raises after it.
     async fn take(&mut self, rules: &Arc<Rules>, events: Arc<SliceEvents>) -> Result<()> {
-        let (slice, first_index) = (events.slice, self.losses.first_index(events.slice));
+        let (slice, first_index) = (events.slice, self.first_index(events.slice));
         self.assessed.reach(&*self.dispatch.service, slice).await?;
         self.void_forgotten(rules, slice).await?;
         let (mut notices, mut memory) = self.judge(rules, &events).await?;
+        let lost_between = self.lost_among(self.state.progress.after.through() + 1..=slice - 1);
         let progress = &mut self.state.progress;
         if progress.after.slice < slice {
             // The slices between had nothing to send, unless it is lost.
-            let between = progress.after.through() + 1..=slice - 1;
-            progress.lost_slices +=
-                self.assessed.lost_among(between.clone()).max(self.losses.count_among(between));
+            progress.lost_slices += lost_between;
             progress.reach(Cursor::after_slice(slice - 1));
         }
         let skipped = notices.partition_point(|it| Some(it.index) <= progress.after.index);
@@ -303,8 +337,7 @@ impl<'a> Runner<'a> {
         if !ends.is_empty() {
             self.release(rules, slice, &Roster::default(), &ends, &mut memory).await?;
         }
-        self.state.progress.lost_slices +=
-            self.assessed.lost_among(slice..=slice).max(self.losses.count_among(slice..=slice));
+        self.state.progress.lost_slices += self.lost_among(slice..=slice);
         self.state.advance(&memory, Cursor::after_slice(slice));
         Ok(())
     }

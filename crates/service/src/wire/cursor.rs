@@ -16,6 +16,13 @@ const SLICE_MAX: Slice = TIME_END_MS / 1000;
 /// A refusal that a reader can get past ends with these words and the cursor to go on from.
 pub const WAY_ON: &str = "; read on after slice ";
 
+/// The refusal at a lost file for a reader of triage's events that has come as far as a slice. Detection and
+/// triage keep files of their own, so it must not skip the lost one's slices.
+pub fn towards_remains(loss: &str, after: Slice) -> String {
+    let cause = loss.rsplit_once(WAY_ON).map_or(loss, |(cause, _)| cause);
+    format!("{cause}{WAY_ON}{}", Cursor::before_remains(after + 1))
+}
+
 /// Written `SLICE.INDEX` for the place after that event, or `SLICE` for the place after that slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]

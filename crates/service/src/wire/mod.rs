@@ -9,7 +9,7 @@ use convoy_core::Kind;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub use cursor::{Cursor, WAY_ON};
+pub use cursor::{Cursor, WAY_ON, towards_remains};
 pub use losses::{Losses, Reset};
 pub use routes::{RouteInputs, RouteInputsSaved};
 
