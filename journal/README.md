@@ -85,6 +85,7 @@ found it, its cause, the fix and what that cost.
 | [going-back](going-back.md) | The epoch, why a restore turns retention off, expired objects, a lost control log, and a typo in the store. |
 | [erasure-outlasts-a-restore](erasure-outlasts-a-restore.md) | The journal that a restore replays, drills and takeovers, and what explains a missing object. |
 | [reset-in-the-feed](reset-in-the-feed.md) | Telling every reader that the cluster has gone back, keeping the groups' IDs, and reading past a lost file. |
+| [three-stops](three-stops.md) | A coordinator behind a wrong MTU, a bridge whose node cannot save, and clocks that are slow to read. |
 | [lost-files](lost-files.md) | Going on when no copy has an archive file. |
 
 ## Ingest and overload

@@ -45,5 +45,5 @@ Three tests in `net/tests/network.rs` were seen to fail with the old `peer.rs`. 
 
 **What is left.**
 
-- A reading of a clock that takes 500 ms is discarded. If all do, no slice closes: `open_k45_slices_close_although_no_answer_is_ever_prompt`.
+- A reading of a clock that took 500 ms was discarded, and if all did, no slice closed. That is [fixed](../three-stops.md).
 - Work that does not fit the cores is late, whatever the limits.

@@ -1,6 +1,6 @@
 # N344: a Kafka bridge whose only node answers but cannot save keeps its partitions
 
-State: partly fixed
+State: [fixed](../three-stops.md). What follows is from before that.
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # N463: a coordinator whose network drops large packets holds back every alert
 
-State: open. No fix has been built.
+State: [fixed](../three-stops.md). What follows is from before that.
 
 **Found by** an independent tester (a model). Release 0.6.0 has it too.
 

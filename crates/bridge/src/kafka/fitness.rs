@@ -1,7 +1,8 @@
 //! Whether a bridge should be in its groups, or leave the work to others.
 //!
 //! One that no node answers leaves. A node that is not ready may still save some positions, though, and
-//! so may be the best there is. Its bridge leaves only while it stores nothing and another one commits.
+//! so may be the best there is. Its bridge leaves only if it has work and gets none done. It cannot see
+//! whether another would do better, so it returns after a pause.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -9,18 +10,19 @@ use std::time::Duration;
 use anyhow::Result;
 use convoy_client::{Client, Method, Sender};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::SESSION_TIMEOUT;
-use super::member::{Committed, JOIN_TIME_MAX, Layout, Member};
 use crate::RECONNECT_PAUSE;
 
 const ANSWER_TIME_MAX: Duration = SESSION_TIMEOUT.checked_div(2).unwrap();
+/// If no other bridge takes over, a position that waits this long is still in time for its slice.
+const PAUSE: Duration = Duration::from_secs(30);
 
 /// A bridge has as long as a group gives a silent member.
 pub async fn judge(
     (cluster, sender): (&Client, Option<&Sender>),
-    (reader, topics): (&Member, &[String]),
+    writes_alerts: bool,
     fit: &watch::Sender<bool>,
 ) -> Result<Infallible> {
     let cluster = cluster.clone().with_patience(Duration::ZERO);
@@ -28,53 +30,28 @@ pub async fn judge(
         let answer = cluster.request_bytes(Method::GET, path, |it| it.timeout(ANSWER_TIME_MAX));
         !answer.await.is_err_and(|it| it.is_retryable())
     };
-    let (mut heard_at, mut served_at) = (Instant::now(), Instant::now());
-    let (mut stored, mut others) = (0, Others::default());
+    let (mut heard_at, mut served_at, mut stored) = (Instant::now(), Instant::now(), 0);
     loop {
         let (is_heard, is_ready) = tokio::join!(answers("/healthz"), answers("/readyz"));
-        let before = stored;
-        stored = sender.map(Sender::tally).map_or(0, |it| it.saved + it.kept);
+        let tally = sender.map(Sender::tally).unwrap_or_default();
+        let has_stored = tally.saved + tally.kept > stored;
+        stored = tally.saved + tally.kept;
         if is_heard {
             heard_at = Instant::now();
         }
-        if is_ready || stored > before || topics.is_empty() {
-            (served_at, others) = (Instant::now(), Others::default());
-        } else if served_at.elapsed() >= SESSION_TIMEOUT {
-            timeout(ANSWER_TIME_MAX, others.look(reader, topics)).await.ok();
-        }
-        let is_reached = is_heard || heard_at.elapsed() < SESSION_TIMEOUT;
-        fit.send_replace(is_reached && !others.are_working());
-        sleep(RECONNECT_PAUSE).await;
-    }
-}
-
-/// The commits of the group's other members.
-#[derive(Default)]
-struct Others {
-    committed: Option<Committed>,
-    moved_at: Option<Instant>,
-}
-
-impl Others {
-    async fn look(&mut self, reader: &Member, topics: &[String]) -> krafka::Result<()> {
-        let layout = Layout::ask(&reader.consumer(), topics).await?;
-        let committed = reader.committed(&layout.partitions()).await?;
-        let own = reader.consumer().assignment().await;
-        let has_moved = |before: &Committed| {
-            committed.iter().any(|(key @ (topic, number), offset)| {
-                before.get(key) != Some(offset)
-                    && !own.get(topic).is_some_and(|it| it.contains(number))
-            })
+        let has_left = served_at.elapsed() >= SESSION_TIMEOUT;
+        let is_excused = match has_left {
+            _ if is_ready || has_stored => true,
+            // It has no work then, which says nothing of its nodes.
+            true => served_at.elapsed() >= SESSION_TIMEOUT + PAUSE,
+            false => {
+                tally.waiting == 0 && (!writes_alerts || answers("/v1/alerts?after=now").await)
+            }
         };
-        if self.committed.as_ref().is_some_and(has_moved) {
-            self.moved_at = Some(Instant::now());
+        if is_excused {
+            served_at = Instant::now();
         }
-        self.committed = Some(committed);
-        Ok(())
-    }
-
-    /// A rebalance may stop their commits for a while.
-    fn are_working(&self) -> bool {
-        self.moved_at.is_some_and(|at| at.elapsed() < JOIN_TIME_MAX)
+        fit.send_replace(heard_at.min(served_at).elapsed() < SESSION_TIMEOUT);
+        sleep(RECONNECT_PAUSE).await;
     }
 }

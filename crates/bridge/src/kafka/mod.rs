@@ -173,7 +173,7 @@ pub(crate) async fn run(
         let first = if *alerts_from_now { Start::Now } else { Start::Oldest };
         alerts::write(&writer, topic, &cluster, first).await
     };
-    let judge = fitness::judge((&cluster, sender.as_ref()), (&reader, topics), &fit);
+    let judge = fitness::judge((&cluster, sender.as_ref()), alerts_topic.is_some(), &fit);
     let all = async { tokio::try_join!(read, write, judge) };
     let ended = stop.run_until_cancelled(all).await;
     tokio::join!(reader.leave(), writer.leave());

@@ -300,7 +300,7 @@ impl Answer {
 
     /// Whether its kernel vouches for about this time.
     fn vouches_for(&self, clocks_ms: Millis) -> bool {
-        let reading = |time_ms| Reading::between(time_ms, self.asked, self.came);
+        let reading = |time_ms| Reading::between(time_ms, self.asked, self.came).if_prompt();
         let time_ms = self.known.synchronized_ms.and_then(reading).map(|it| *it.now_ms().start());
         time_ms.is_some_and(|time_ms| (time_ms - clocks_ms).abs() <= TOLERANCE_MS)
     }

@@ -126,8 +126,10 @@ impl Call for Pulse {
 struct Word {
     vitals: Vitals,
     heard: Instant,
-    /// With this machine's boot clock at the time.
+    /// Its latest prompt reading, with this machine's boot clock at the time.
     clock: Option<(Reading, Millis)>,
+    /// Likewise its latest reading, however long that took.
+    last_clock: (Reading, Millis),
     /// Since when it has answered every pulse, and been fit and rested.
     steady_since: Instant,
 }
@@ -171,8 +173,9 @@ impl Peers {
         (word.heard.elapsed() < AGE_MAX).then(|| read(word, peer.round_trip.is_some()))?
     }
 
-    pub fn clock_ms(&self, id: NodeId, boot_ms: Millis) -> Option<Bounds> {
-        let (reading, read_at_boot_ms) = self.read(id, |word, _| word.clock)?;
+    pub fn clock_ms(&self, id: NodeId, boot_ms: Millis, must_be_prompt: bool) -> Option<Bounds> {
+        let pick = |word: &Word, _| if must_be_prompt { word.clock } else { Some(word.last_clock) };
+        let (reading, read_at_boot_ms) = self.read(id, pick)?;
         // Only the boot clock shows that this machine has slept since.
         let age_ms = boot_ms - read_at_boot_ms;
         (age_ms < AGE_MAX.as_millis() as Millis).then(|| reading.now_ms())
@@ -280,9 +283,11 @@ impl Peers {
         let before = peer.word.take().filter(|word| word.vitals.id == vitals.id);
         let is_steady = had_answered && vitals.fit_to_lead && vitals.is_rested;
         let steady_since = before.as_ref().filter(|_| is_steady).map_or(now, |it| it.steady_since);
-        let reading = Reading::new(vitals.wall_ms, asked).map(|it| (it, boot_ms));
-        let clock = reading.or(before.and_then(|word| word.clock));
-        peer.word = Some(Word { vitals, heard: now, clock, steady_since });
+        let reading = Reading::new(vitals.wall_ms, asked);
+        let prompt = reading.if_prompt().map(|it| (it, boot_ms));
+        let (clock, last_clock) =
+            (prompt.or(before.and_then(|word| word.clock)), (reading, boot_ms));
+        peer.word = Some(Word { vitals, heard: now, clock, last_clock, steady_since });
         peer.round_trip = Some(now - asked);
     }
 }

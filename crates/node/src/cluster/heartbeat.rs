@@ -246,7 +246,9 @@ pub async fn run(node: Arc<ClusterNode>) {
                     node.copies.lock().younger_from.get_or_insert(CONTROL + 1);
                 }
                 topology.inspect(|topology| node.learn(topology));
-                if let Some(reading) = news.wall_ms.and_then(|now| Reading::new(now, asked)) {
+                if let Some(reading) =
+                    news.wall_ms.and_then(|now| Reading::new(now, asked).if_prompt())
+                {
                     node.take_the_time(reading);
                 }
                 node.meters.published.fetch_max(news.published, Relaxed);

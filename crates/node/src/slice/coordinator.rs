@@ -27,7 +27,7 @@ use super::patience::until_lost;
 use super::spare_time::spare_time;
 use super::survey::Findings;
 use super::suspicion::{Suspicion, spare};
-use super::{empty, rehearsal, survey};
+use super::{empty, overdue, rehearsal, survey};
 use crate::base::version;
 use crate::clock::{real_span, since_close, until_close};
 use crate::codec::encode;
@@ -96,7 +96,7 @@ pub async fn run(node: Arc<SliceNode>) {
         let mut coordinator = Coordinator {
             node: &node,
             control: &control,
-            charter,
+            charter: charter.clone(),
             term: state.term,
             since: Instant::now(),
             advanced: None,
@@ -110,6 +110,7 @@ pub async fn run(node: Arc<SliceNode>) {
             biased;
             () = deposed(&control, state.term) => {}
             () = coordinator.drive() => {}
+            () = overdue::probe(&node, &control, &charter) => {}
             () = ranges::steer::run(&node.cluster, &control) => {}
         }
     }

@@ -46,14 +46,19 @@ pub struct Reading {
 }
 
 impl Reading {
-    /// A reading that was asked for at `asked`. One that took long says too little.
-    pub fn new(wall_ms: Millis, asked: Instant) -> Option<Self> {
+    /// A reading that was asked for at `asked`.
+    pub fn new(wall_ms: Millis, asked: Instant) -> Self {
         Self::between(wall_ms, asked, Instant::now())
     }
 
-    pub fn between(wall_ms: Millis, asked: Instant, answered: Instant) -> Option<Self> {
-        let prompt = answered - asked < Duration::from_millis(TOLERANCE_MS as u64 / 2);
-        prompt.then_some(Self { wall_ms, asked, answered })
+    pub fn between(wall_ms: Millis, asked: Instant, answered: Instant) -> Self {
+        Self { wall_ms, asked, answered }
+    }
+
+    /// One that took long is too wide to tell whether a clock is wrong.
+    pub fn if_prompt(self) -> Option<Self> {
+        let took = self.answered - self.asked;
+        (took < Duration::from_millis(TOLERANCE_MS as u64 / 2)).then_some(self)
     }
 
     pub fn now_ms(&self) -> Bounds {
@@ -86,11 +91,15 @@ impl BaseNode {
     pub(crate) fn clocks_ms(&self, voters: &Members) -> Option<Bounds> {
         let own_ms = self.wall_ms();
         let boot_ms = self.env.clock.boot_ms();
-        let clock = |&id| match id == self.id {
-            true => Some(own_ms..=own_ms),
-            false => self.peers.clock_ms(id, boot_ms),
+        let agree_by = |must_be_prompt| {
+            let clock = |&id| match id == self.id {
+                true => Some(own_ms..=own_ms),
+                false => self.peers.clock_ms(id, boot_ms, must_be_prompt),
+            };
+            agree(voters.keys().filter_map(clock).collect(), voters.len())
         };
-        agree(voters.keys().filter_map(clock).collect(), voters.len())
+        // A slow reading is safe but wide, so one slow peer must not blur the time that the others have.
+        agree_by(true).or_else(|| agree_by(false))
     }
 
     /// The real time that a majority of these voters have surely reached.

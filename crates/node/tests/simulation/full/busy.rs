@@ -40,10 +40,9 @@ fn open_f221_a_flood_of_slow_shards_leaves_no_queue_for_a_seal_to_wait_behind() 
     assert!(later > at_first / 2, "F221: {at_first} fixes were saved at first, and then {later}");
 }
 
-/// Every reading of a clock then takes too long to count.
+/// Every reading of a clock is then over half a second wide.
 #[test]
-#[should_panic(expected = "K45")]
-fn open_k45_slices_close_although_no_answer_is_ever_prompt() {
+fn slices_close_although_no_answer_is_ever_prompt() {
     let published = run_all(0..1, async |seed| {
         let cluster = Cluster::found(seed, 3).await;
         let clients = Clients::start(&cluster, seed);
@@ -53,7 +52,7 @@ fn open_k45_slices_close_although_no_answer_is_ever_prompt() {
         sleep(seconds(30.0)).await;
         clients.record.lock().seen_ms.len() - before
     });
-    assert!(published[0] > 0, "K45: no slice was published in 30 s");
+    assert!(published[0] > 0, "no slice was published in 30 s");
 }
 
 /// Three nodes that share too little of a core: every job and every message waits for its turn.
