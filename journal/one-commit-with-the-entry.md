@@ -26,7 +26,15 @@ An erasure is carried out on many logs, so no commit can hold it. Its first entr
 A list goes on in further entries of 15,000 bytes, each compressed. Plain text was out: the log has 32 MiB for bulk between two filings.
 One large entry for each commit was out too, since a page of the log must stay small. Boards do not unpack these entries.
 
-The cost: a large import fills pages of the log, and one that passes the room gets 429 partway, where before it went through with most of it unnamed.
+The cost was measured on one node of a debug build, with 500 owners and 20 cargoes dealt at random.
+
+| import | outcome |
+|---|---|
+| 2,000,000 IDs such as `truck-1234567`, 67 MB | saved, with 8,668 entries |
+| 1,500,000 random UUIDs, 86 MB | 429 after 8,088 entries |
+
+So a large import fills many pages of the log, and one that passes the room stops partway, where before it went through with most of it unnamed (N560).
+More room would make the ledger's files larger, and each page of the log and each new board reads such a file whole. That has not been tried.
 
 ## A destination's former value
 
