@@ -20,6 +20,8 @@ interface Contact {
   nearest_at: string;
 }
 
+type Corridor = Pick<Plan, "route" | "width_m">;
+
 interface Plan {
   vehicles: string[];
   tag: string | null;
@@ -161,6 +163,7 @@ interface Detail {
   timeline: { at: string; what: Happening }[];
   abridged: boolean;
   actions: Action[];
+  corridors?: { left: (Corridor & { plan: string })[]; withheld: boolean };
 }
 
 type Mark = [
@@ -204,6 +207,7 @@ interface ReplayFeature {
     | { role: "incident"; from: string; until: string }
     | { role: "normal_path" }
     | { role: "doubtful_path" }
+    | { role: "corridor" }
     | {
         role: "track";
         vehicle: string;

@@ -212,6 +212,9 @@ pub struct Detail {
     pub abridged: bool,
     /// The latest 200, oldest first.
     pub actions: Vec<Action>,
+    /// For a `corridor` alert, those that its vehicle left, as they were then.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub corridors: Option<crate::incidents::corridors::Corridors>,
     /// The latest slice published, or that of an alarm which is ahead of it.
     pub published: i64,
     /// The end of that slice.
@@ -406,6 +409,7 @@ impl Board {
         let assessed = incident.assessment.as_ref().filter(|_| id.subject.is_of_triage());
         let open_in = assessed.map_or(published, |it| it.slice);
         Detail {
+            corridors: None,
             summary: self.summary(id, incident, actions),
             members: incident.vehicles.iter().take(MEMBERS_MAX).cloned().collect(),
             timeline: presses::timeline(incident, entry),

@@ -98,8 +98,13 @@ impl Replay {
         let paths = roles.into_iter().flat_map(|(role, paths)| {
             paths.iter().map(move |path| feature(path.iter().copied(), json!({ "role": role })))
         });
+        let corridors = self.detail.corridors.iter().flat_map(|it| &it.left).map(|it| {
+            let about = json!({ "role": "corridor", "plan": it.plan, "width_m": it.width_m });
+            json!({ "type": "Feature", "properties": about, "geometry": it.route })
+        });
         let tracks = track_features(&self.whole);
-        let features: Vec<Value> = [incident].into_iter().chain(paths).chain(tracks).collect();
+        let features: Vec<Value> =
+            [incident].into_iter().chain(paths).chain(corridors).chain(tracks).collect();
         json!({ "type": "FeatureCollection", "features": features }).to_string().into_bytes()
     }
 
@@ -159,6 +164,8 @@ impl Replay {
         facts.extend(summary.zones.iter().map(|it| ("zone", it.clone())));
         facts.extend(summary.owners.iter().map(|it| ("owner", it.clone())));
         facts.extend(summary.cargoes.iter().map(|it| ("cargo", it.clone())));
+        let corridors = self.detail.corridors.iter().flat_map(|it| &it.left);
+        facts.extend(corridors.map(|it| ("corridor", it.plan.clone())));
         facts.extend(earlier.iter().map(|it| ("met_before", it.id.clone())));
         facts
     }

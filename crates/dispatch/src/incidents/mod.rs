@@ -1,5 +1,6 @@
 //! `/v1/incidents`: groups and episodes, with what dispatchers have done about them.
 
+pub mod corridors;
 pub mod export;
 pub mod history;
 pub mod period;
@@ -124,13 +125,14 @@ pub async fn find(
     id: &str,
     tenant: Option<Tenant>,
 ) -> Result<Detail, ApiError> {
-    let viewer = dispatch.viewer(tenant).await?;
+    let viewer = dispatch.viewer(tenant.clone()).await?;
     let id = match viewer.clone() {
         Some(viewer) => stored_id(dispatch, viewer, id).await?.to_string(),
         None => id.to_owned(),
     };
     let ids = prepare(dispatch, &[id].into()).await?;
-    find_all(dispatch, &ids, viewer).await?.pop().ok_or_else(unknown)
+    let detail = find_all(dispatch, &ids, viewer).await?.pop().ok_or_else(unknown)?;
+    Ok(Detail { corridors: corridors::of(dispatch, &detail, tenant.as_ref()).await?, ..detail })
 }
 
 /// The ID by which the service's own dispatchers know an incident, in its one spelling.

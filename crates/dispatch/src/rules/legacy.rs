@@ -162,3 +162,70 @@ async fn try_to_convert(dispatch: &Dispatch) -> Result<()> {
     changes.extend([rules.guard(), store::swap(SWEPT_KEY, 0, &Swept::default())]);
     service.change_records(changes).await
 }
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::Settings;
+
+    use super::*;
+    use crate::board::tests::memory::Memory;
+    use crate::testing::{DEPOT, at, rules};
+    use crate::triage::weights;
+
+    fn plan(span_ms: Range<Millis>, stop_s: Millis) -> Plan {
+        Plan { span_ms, stop_ms_max: Some(1_000 * stop_s), ..Plan::default() }
+    }
+
+    fn stored(vehicles: &[&str], plan: Plan) -> Assignment {
+        let vehicles = vehicles.iter().map(|it| (*it).into()).collect();
+        Assignment { vehicles, tag: None, note: String::new(), plan, author: Author::Service }
+    }
+
+    #[tokio::test]
+    async fn all_that_release_0_6_1_kept_of_the_past_still_holds() {
+        let (cluster, shape) = (Memory::new(), rules(Vec::new()).zones[0].shape.clone());
+        let replaced = |id: &str| vec![(vec![id.into()], None, plan(0..500, 60), Author::Service)];
+        let edited: StoredPlan =
+            (stored(&["a"], plan(0..Millis::MAX, 90)), replaced("a"), false, Some(700));
+        let deleted: StoredPlan = (stored(&[], Plan::default()), replaced("b"), true, None);
+        let zone: FormerZone = ("depot".into(), shape, Vec::from_iter(Some(100..300)), 400);
+        let digest = xxh3_64(b"a").to_le_bytes();
+        let had = |tag: &str, had| (Tag::try_from(tag.to_owned()).unwrap(), vec![(digest, had)]);
+        let changed = vec![had("cargo:sand", true), had("cargo:wire", false), had("watched", true)];
+        let old_weights = convoy_triage::Weights { watched: 7, ..Default::default() };
+        let pin =
+            |through| (through, weights::KEY, Some(Bytes::from(store::to_bytes(&old_weights))));
+        let mut records = Tags::from_csv("vehicle,cargo\na,wire\n").records();
+        records.extend([
+            store::put("plan/edited", &edited),
+            store::put("plan/deleted", &deleted),
+            store::put("former-zone/400-depot", &zone),
+            store::put("former-tags/00000000000000000003", &(600 as Millis, changed)),
+            store::put("triage-pin/00000000000000000001/priorities", &pin(1 as Slice)),
+            store::put("triage-pin/00000000009999999999/priorities", &pin(9_999_999_999)),
+            store::put(super::super::HEAD_KEY, &()),
+        ]);
+        cluster.change_records(records).await.unwrap();
+        let node = Dispatch::new(cluster.clone());
+        for _ in 0..2 {
+            convert(&node).await;
+            let rules = node.rules.current(&*cluster).await.unwrap();
+            let stop_s = |id, ms| rules.at(ms).plans(id).first().and_then(|it| it.stop_ms_max);
+            assert_eq!(
+                [499, 500, 700].map(|ms| stop_s("a", ms)),
+                [Some(60_000), None, Some(90_000)]
+            );
+            assert_eq!([499, 500].map(|ms| stop_s("b", ms)), [Some(60_000), None]);
+            let is_muted = |ms| rules.mutes_places(at(DEPOT), at(DEPOT), ms);
+            assert_eq!([99, 100, 300].map(is_muted), [false, true, false]);
+            let tags = [599, 600].map(|ms| rules.at(ms).tags("a")).map(|it| (it.cargo, it.watched));
+            assert_eq!(tags, [("sand", true), ("wire", false)]);
+            let close_ms = Settings::default().close_of(1);
+            assert_eq!([0, 1].map(|ms| rules.at(close_ms + ms).weights().watched), [7, 50]);
+            assert!(rules.zones.is_empty() && rules.mutes.is_empty());
+        }
+        let left = cluster.stored.lock().records.clone().into_keys();
+        let is_old = |key: &str| key.starts_with("former-") || key.starts_with(PINS_PREFIX);
+        assert!(left.into_iter().all(|key| !is_old(&key) && key != "plan/deleted"));
+    }
+}

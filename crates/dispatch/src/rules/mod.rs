@@ -15,7 +15,7 @@ mod muting;
 pub mod old_plans;
 mod outlines;
 pub mod past;
-mod plan_form;
+pub mod plan_form;
 pub mod plans;
 mod records;
 #[cfg(test)]

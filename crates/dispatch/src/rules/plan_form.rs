@@ -133,20 +133,21 @@ impl TryFrom<PlanForm> for Assignment {
     }
 }
 
+pub fn line_string(corridor: &Corridor) -> Value {
+    let line = Vec::from_iter(corridor.line().map(|it| [it.lon(), it.lat()]));
+    json!({"type": "LineString", "coordinates": line})
+}
+
 impl From<&Assignment> for PlanForm {
     fn from(stored: &Assignment) -> Self {
         let Assignment { vehicles, tag, note, plan, .. } = stored.clone();
-        let line = |it: &Corridor| Vec::from_iter(it.line().map(|it| [it.lon(), it.lat()]));
         let to_s = |ms: Millis| (ms / 1_000) as u32;
         Self {
             vehicles,
             tag,
             from: Timestamp::from_millisecond(plan.span_ms.start).ok(),
             until: Timestamp::from_millisecond(plan.span_ms.end).ok(),
-            route: plan
-                .corridor
-                .as_ref()
-                .map(|it| json!({"type": "LineString", "coordinates": line(it)})),
+            route: plan.corridor.as_ref().map(line_string),
             width_m: plan.corridor.map(|it| it.width_m),
             stop_s_max: plan.stop_ms_max.map(to_s),
             dark_s_max: plan.dark_ms_max.map(to_s),

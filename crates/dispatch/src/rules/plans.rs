@@ -137,7 +137,7 @@ fn check_pace(rules: &Rules, name: &str, now_ms: Millis) -> convoy_service::Resu
 }
 
 /// `new` has its zones' names.
-pub(super) fn saving(
+pub fn saving(
     rules: &Rules,
     name: &str,
     mut new: Assignment,

@@ -125,7 +125,7 @@ pub async fn sweep_for_ever(dispatch: &Dispatch) {
     }
 }
 
-pub(super) async fn sweep(dispatch: &Dispatch) -> Result<()> {
+async fn sweep(dispatch: &Dispatch) -> Result<()> {
     let service = &*dispatch.service;
     let rules = dispatch.rules.current(service).await?;
     if rules.past.all().is_empty() {
@@ -146,4 +146,60 @@ pub(super) async fn sweep(dispatch: &Dispatch) -> Result<()> {
     let mut changes = Vec::from_iter(surplus.iter().map(|it| store::remove(&it.key)));
     changes.push(store::swap(SWEPT_KEY, version, &Swept { plans_known_from_ms }));
     service.change_records(changes).await
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::Settings;
+
+    use super::*;
+    use crate::board::tests::memory::Memory;
+    use crate::tags::Tags;
+
+    /// Each file gives 30,000 vehicles a long cargo of their own, which takes about 4 MiB.
+    async fn import(node: &Arc<Dispatch>, edition: usize) {
+        let rows = (0..30_000).map(|it| format!("v{it},{edition}-{it:090}\n"));
+        Tags::post(node, &format!("vehicle,cargo\n{}", String::from_iter(rows))).await;
+    }
+
+    async fn triage_all(cluster: &Arc<Memory>) {
+        let coordinator = cluster.node(true);
+        coordinator.dispatch.triage.reach(cluster.latest()).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn imports_wait_while_triage_needs_a_full_past_and_a_small_change_does_not() {
+        let cluster = Memory::new();
+        let (node, other) = (Dispatch::new(cluster.clone()), Dispatch::new(cluster.clone()));
+        node.keep_within(64 << 20);
+        // Triage begins, and then stops.
+        cluster.publish(cluster.latest() + 1, Vec::new());
+        triage_all(&cluster).await;
+        let logged = Change::new(None, 0, "tags.saved", "");
+        let has_room = async |bytes| {
+            check(&node, &other.rules.current(&*cluster).await.unwrap().past, &logged, bytes)
+                .is_ok()
+        };
+        let (began_ms, mut edition) = (Settings::default().close_of(cluster.latest()), 0);
+        while has_room(1 << 20).await {
+            edition += 1;
+            import(&node, edition).await;
+            cluster.publish(cluster.latest() + 1, Vec::new());
+            sweep(&node).await.unwrap();
+        }
+        assert!(has_room(100).await);
+        let cargo_at = async |time_ms| {
+            other.rules.current(&*cluster).await.unwrap().at(time_ms).tags("v0").cargo.to_owned()
+        };
+        assert_eq!(cargo_at(began_ms).await, "");
+
+        cluster.publish(cluster.latest() + 30, Vec::new());
+        triage_all(&cluster).await;
+        sweep(&node).await.unwrap();
+        assert!(has_room(1 << 20).await);
+        let before_the_last_ms = began_ms + 10_000 * (edition as Millis - 1);
+        assert!(cargo_at(before_the_last_ms).await.starts_with(&format!("{}-", edition - 1)));
+        let swept = other.rules.current(&*cluster).await.unwrap().past.swept.1;
+        assert!(swept.plans_known_from_ms > Some(began_ms));
+    }
 }

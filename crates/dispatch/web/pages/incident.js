@@ -41,7 +41,6 @@ import {
   whereabouts,
 } from "../words.js";
 import { noActionsHint } from "./fields.js";
-import { plansOf } from "./plan-form.js";
 import { drawCorridors } from "./plans.js";
 import { Replay } from "./replay.js";
 import { forgetTick, priorityBadge } from "./rows.js";
@@ -243,9 +242,7 @@ export const aliasPage = (tenant) => (main, signal, id) =>
 /** @type {Page} */
 export function incidentPage(main, signal, id) {
   const replay = new Replay(`/console/replay/${encodeURIComponent(id)}`, signal);
-  /** @type {[string, Plan][]} */
-  let plans = [];
-  replay.map.layers.unshift((map) => drawCorridors(map, plans));
+  replay.map.layers.unshift((map) => drawCorridors(map, detail?.corridors?.left ?? []));
   const [head, buttons, roll, history] = [
     h("div", "stack"),
     h("div", "row wrap"),
@@ -296,15 +293,12 @@ export function incidentPage(main, signal, id) {
     if (missing.isConnected) main.replaceChildren(panel, replay.element);
     show();
     if (!replay.until) refreshTracks();
-    if (detail?.summary.reason !== "corridor") return;
-    const [since, raised] = [detail.summary.since, detail.summary.started].map(Date.parse);
-    plans = (await plansOf(detail.members[0])).filter(
-      ([, it]) =>
-        it.route && Date.parse(it.from) <= raised && !(Date.parse(it.until ?? "") <= since),
-    );
-    const textContent = plans.length
-      ? `Corridor of ${plans.map(([name]) => name).join(", ")}`
-      : "The corridor that it left has since been changed or deleted";
+    if (!detail?.corridors) return;
+    const names = detail.corridors.left.map((it) => it.plan);
+    if (detail.corridors.withheld) names.push("the control room (not shown)");
+    const textContent = names.length
+      ? `Corridor of ${names.join(", ")}`
+      : "The corridor that it left is no longer known";
     Object.assign(replay.remark, { textContent, hidden: false });
     replay.map.redraw();
   };

@@ -10,9 +10,9 @@ import { ZONES, holders, planForm, planPath, plansOf } from "./plan-form.js";
 
 const EQUATOR_M = 40_075_017;
 
-/** @param {import("../map/canvas.js").MapView} map @param {[string, Plan][]} plans */
-export function drawCorridors(map, plans) {
-  for (const [, { route, width_m }] of plans) {
+/** @param {import("../map/canvas.js").MapView} map @param {Corridor[]} corridors */
+export function drawCorridors(map, corridors) {
+  for (const { route, width_m } of corridors) {
     if (!route || !width_m) continue;
     const circleM = EQUATOR_M * Math.cos((route.coordinates[0][1] * Math.PI) / 180);
     const widthPx = Math.max(3, (map.scale * width_m) / circleM);
@@ -96,6 +96,11 @@ export function plansPanel(vehicle, map) {
     }
     await loadOthers();
   });
-  map.layers.unshift(() => drawCorridors(map, plans));
+  map.layers.unshift(() =>
+    drawCorridors(
+      map,
+      plans.map(([, plan]) => plan),
+    ),
+  );
   return { element, load };
 }

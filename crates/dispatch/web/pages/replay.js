@@ -163,7 +163,8 @@ export class Replay {
         found.tracks.push({ vehicle, times, places, alarms, mayLack });
       } else if (about.role === "normal_path") found.normalPaths.push(places);
       else if (about.role === "doubtful_path") found.doubtfulPaths.push(places);
-      else [found.from, found.until] = [Date.parse(about.from), Date.parse(about.until)];
+      else if (about.role === "incident")
+        [found.from, found.until] = [Date.parse(about.from), Date.parse(about.until)];
     }
     for (const vehicle of path === this.path ? this.#added : []) {
       const own = `/console/track/id-${encodeURIComponent(vehicle)}`;
