@@ -6,7 +6,7 @@ use std::f64::consts::TAU;
 use convoy_core::evidence::{Ask, Tracks};
 use convoy_core::{Fix, Point};
 
-use super::fence::Secured;
+use super::exit::Exits;
 use super::rule::Finding::Broken;
 use super::rule::Rule;
 use super::scene::Scene;
@@ -21,7 +21,7 @@ const RINGS: u32 = 4;
 pub struct Leaving {
     pub(super) breach: Breach,
     /// At the slice's end.
-    pub(super) secured: Secured,
+    pub(super) exits: Exits,
     /// Through the slice's end.
     pub(super) track: Vec<Fix>,
 }
@@ -77,14 +77,14 @@ impl Round {
     /// Judges the slice's fixes again.
     fn sure_exit(
         &self,
-        Leaving { breach: (vehicle, ..), mut secured, track }: Leaving,
+        Leaving { breach: (vehicle, ..), mut exits, track }: Leaving,
     ) -> Option<Breach> {
         let orders = self.orders(&vehicle);
-        let end = Scene::new(self, &vehicle, &orders, &track);
+        let end = Scene::new(self, &orders, &track);
         let start_ms = self.settings.start_of(self.slice);
         for (index, fix) in track.iter().enumerate().filter(|it| it.1.time_ms >= start_ms) {
             let scene = Scene { now_ms: fix.time_ms, track: &track[..=index], ..end };
-            if let Some(Broken(first, words)) = secured.exit(&scene) {
+            if let Some(Broken(first, words)) = exits.judge_again(&scene) {
                 return Some((
                     vehicle.clone(),
                     Rule::Exit,

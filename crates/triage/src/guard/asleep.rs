@@ -18,7 +18,7 @@ impl Guard {
     /// Whether it has fallen silent, in no zone that a plan has secured so far.
     fn sleeps_unsecured(&self, silent_at_ms: Millis) -> bool {
         let is_silent = self.contact.last.last().is_some_and(|fix| fix.time_ms < silent_at_ms);
-        is_silent && self.secured.0.is_none()
+        is_silent && !self.exits.is_secured()
     }
 
     /// Begins with a recent rest, as if it had seen those fixes.
@@ -33,15 +33,13 @@ impl Guard {
 
     /// Shows where it was last to the plans of a scene, which may have begun since. A rest of any age counts.
     pub(super) fn secure_where_it_was(&mut self, scene: &Scene, rest: &[Fix]) {
-        if self.secured.0.is_some() {
+        if self.exits.is_secured() {
             return;
         }
         let seen_from_ms = scene.track.first().map_or(Millis::MAX, |fix| fix.time_ms);
         match &rest[..rest.partition_point(|fix| fix.time_ms < seen_from_ms)] {
-            [] => self.secured.exit(scene),
-            unseen => {
-                self.secured.exit(&Scene { track: &[unseen, scene.track].concat(), ..*scene })
-            }
+            [] => self.exits.see(scene),
+            unseen => self.exits.see(&Scene { track: &[unseen, scene.track].concat(), ..*scene }),
         };
     }
 }

@@ -20,7 +20,7 @@ const TAIL: Subject = Subject::Guard(Rule::Tail);
 /// Those on one plan with it by name are its escorts. A tenant names none for a vehicle that the service guards.
 fn without_escorts(round: &Round, vehicle: &Vehicle, mut others: Vec<Vehicle>) -> Vec<Vehicle> {
     let orders = round.orders(vehicle);
-    let scene = Scene::new(round, vehicle, &orders, &[]);
+    let scene = Scene::new(round, &orders, &[]);
     for team in scene.plans().filter(|it| it.is_team && !(it.is_tenants && scene.is_services())) {
         others.retain(|other| !scene.rules().plans(other).iter().any(|it| Arc::ptr_eq(it, team)));
     }

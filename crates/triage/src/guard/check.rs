@@ -7,12 +7,12 @@ use convoy_core::evidence::Evidence;
 use convoy_core::{Fix, Millis, Vehicle};
 
 use super::accuracy::Leaving;
-use super::corridor::Returns;
 use super::dark::DARK_MS_DEFAULT;
 use super::rule::Finding::{self, Broken, IfLonely, Kept};
 use super::rule::Rule;
 use super::scene::Scene;
-use super::{Guard, crossing, fence, track};
+use super::sides::Returns;
+use super::{Guard, corridor, crossing, fence, track};
 use crate::machine::{Round, WATCHED_BEFORE_MS};
 use crate::state::State;
 use crate::{Intake, SilenceEnd, Subject};
@@ -26,7 +26,8 @@ struct Findings {
     kept: Vec<(Rule, Option<Fix>)>,
     /// The first breach of each rule since. If that is already over, the next slice ends its alert.
     breaches: Vec<(Rule, Finding)>,
-    returns: Returns,
+    back_on_route: Returns,
+    back_in_zone: Returns,
     /// The time of the fix after which the open `dark` alert began.
     dark_since_ms: Option<Millis>,
 }
@@ -83,9 +84,10 @@ impl Guard {
         let gap = Scene { track: earlier, ..*scene };
         self.take_gap(&gap, found);
         self.contact.hear(fix);
-        let detour = self.detours.follow(scene, true, &mut found.returns);
+        let detour = corridor::follow(&mut self.detours, scene, true, &mut found.back_on_route);
         found.note(scene, Rule::Corridor, detour);
-        found.note(scene, Rule::Exit, self.secured.exit(scene));
+        let exit = self.exits.follow(scene, true, &mut found.back_in_zone);
+        found.note(scene, Rule::Exit, exit);
         let is_first = !self.has_past && earlier.len() < 2;
         let landed = self.trace.step.map(|[_, to]| scene.at(to.time_ms));
         match self.trace.leap(scene, is_first) {
@@ -120,9 +122,9 @@ impl Guard {
 
         // Plans and zones change between fixes too, but a fix from before a plan does not break it.
         self.visits.leave(end);
-        self.detours.follow(end, false, &mut found.returns);
+        corridor::follow(&mut self.detours, end, false, &mut found.back_on_route);
         self.secure_where_it_was(end, rest);
-        found.note(end, Rule::Exit, self.secured.exit(end).filter(|it| matches!(it, Kept)));
+        self.exits.follow(end, false, &mut found.back_in_zone);
         found.note(end, Rule::Leap, self.trace.leaps.is_empty().then_some(Kept));
         found.note(end, Rule::Frozen, track.last().and_then(|it| self.trace.frozen(it)));
         found.note(end, Rule::Stop, self.trace.stop(end));
@@ -176,7 +178,7 @@ impl State {
                 || (guard.contact.is_silence && !orders.is_guarded_at(round.settings.close_of(round.slice)))
                 || self.awaits_silence(vehicle));
 
-        let end = Scene::new(round, vehicle, &orders, &track);
+        let end = Scene::new(round, &orders, &track);
         if is_leaving {
             // Their alerts have ended with the guard.
             guard.visits.end_all(round.settings.start_of(round.slice));
@@ -200,17 +202,22 @@ impl State {
         let dark = round.patrol.open(vehicle, Subject::Guard(Rule::Dark)).next();
         found.dark_since_ms =
             dark.and_then(|id| Some(self.alerts[id].last.as_ref()?.silence?.last_fix_ms));
-        let detours =
-            Vec::from_iter(round.patrol.open(vehicle, Subject::Guard(Rule::Corridor)).cloned());
+        let [detours, exits] = [Rule::Corridor, Rule::Exit]
+            .map(|it| Vec::from_iter(round.patrol.open(vehicle, Subject::Guard(it)).cloned()));
         guard.detours.adopt(detours.iter().map(|it| it.born));
+        guard.exits.alerts.adopt(exits.iter().map(|it| it.born));
         guard.take_slice(&Scene { late: evidence.last_late.get(vehicle), ..end }, rest, &mut found);
 
         for id in entries.iter().filter(|it| !guard.visits.sustain(it.born)) {
             self.end_breach(round, id, SilenceEnd::LeftZone, track.last());
         }
-        for id in detours.iter().filter(|it| !guard.detours.sustain(it.born)) {
-            let why = SilenceEnd::Kept(Rule::Corridor);
-            self.end_breach(round, id, why, found.returns.get(&id.born));
+        for (rule, open, sides, returns) in [
+            (Rule::Corridor, detours, &guard.detours, &found.back_on_route),
+            (Rule::Exit, exits, &guard.exits.alerts, &found.back_in_zone),
+        ] {
+            for id in open.iter().filter(|it| !sides.sustain(it.born)) {
+                self.end_breach(round, id, SilenceEnd::Kept(rule), returns.get(&id.born));
+            }
         }
         found.kept.iter().for_each(|(rule, at)| self.clear(round, vehicle, *rule, at.as_ref()));
         guard.limited.retain(|it| round.patrol.is_told(vehicle, *it));
@@ -222,12 +229,10 @@ impl State {
                 IfLonely(fix, words) => {
                     self.doubt(round, (vehicle.clone(), rule, fix, words), guard)
                 }
-                Broken(fix, words)
-                    if rule == Rule::Exit && !round.patrol.is_told(vehicle, rule) =>
-                {
-                    let (breach, secured) =
-                        ((vehicle.clone(), rule, fix, words), guard.secured.clone());
-                    round.patrol.exits.push(Leaving { breach, secured, track: track.clone() });
+                Broken(fix, words) if rule == Rule::Exit => {
+                    let (breach, exits) =
+                        ((vehicle.clone(), rule, fix, words), guard.exits.clone());
+                    round.patrol.exits.push(Leaving { breach, exits, track: track.clone() });
                 }
                 Broken(fix, words) => {
                     guard.limited.extend(is_wait.then_some(rule));

@@ -33,7 +33,7 @@ impl State {
             }
             // What is left of its rest may secure it again.
             if is_silent && !guard.has_past {
-                guard.secured = Default::default();
+                guard.exits = Default::default();
             }
             self.guards.put(vehicle.clone(), guard);
         }

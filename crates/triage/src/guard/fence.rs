@@ -1,73 +1,10 @@
-//! Leaving a secure zone, and entering a forbidden one.
+//! Entering a forbidden zone.
 
 use convoy_core::{Fix, Millis, Point, Slice};
 use serde::{Deserialize, Serialize};
 
-use super::accuracy::may_be_in;
 use super::crossing;
-use super::rule::Finding::{self, Broken, Kept};
-use super::rule::Rule;
 use super::scene::Scene;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Stay {
-    pub zone: String,
-    /// Where it was. If its plan gives way to another, a secure zone that holds this takes over.
-    /// Release 0.6.0 stored none.
-    pub place: Option<Point>,
-}
-
-impl Stay {
-    fn is_over(&self, scene: &Scene) -> bool {
-        let mut zones = scene.plans().flat_map(|it| &it.secure_zones);
-        let is_elsewhere = |zone| self.place.is_some_and(|it| !scene.holds(zone, it));
-        scene.round.patrol.is_told(scene.vehicle, Rule::Exit)
-            && zones.any(|it| is_elsewhere(it) && scene.within(it).is_some())
-    }
-}
-
-/// The secure zone that a vehicle was last in.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Secured(pub Option<Stay>);
-
-impl Secured {
-    /// Once it is in a zone of the service's other plans, those that its tenant's tags give it do not
-    /// count, until its exit has been raised and it comes to one that lies elsewhere.
-    pub fn exit(&mut self, scene: &Scene) -> Option<Finding> {
-        if let Some(rest) = scene.undeclared() {
-            let mut secured = self.clone();
-            let finding = secured.follow(&rest);
-            if secured.0.as_ref().is_some_and(|it| !it.is_over(scene)) {
-                *self = secured;
-                return finding;
-            }
-        }
-        self.follow(scene)
-    }
-
-    fn follow(&mut self, scene: &Scene) -> Option<Finding> {
-        let zones = || scene.plans().flat_map(|it| &it.secure_zones);
-        if let Some(Stay { place, .. }) = self.0.take_if(|stay| zones().all(|it| *it != stay.zone))
-        {
-            let heir = zones().find(|zone| place.is_none_or(|it| scene.holds(zone, it)));
-            self.0 = heir.map(|zone| Stay { zone: zone.clone(), place });
-        }
-        let mut possible = zones().filter(|zone| !scene.has_left_unheard(zone));
-        if let Some((zone, fix)) = possible.find_map(|it| Some((it, scene.within(it)?))) {
-            let known = self.0.as_ref().filter(|it| it.zone == *zone).and_then(|it| it.place);
-            if !known.is_some_and(|it| scene.holds(zone, it)) {
-                self.0 = Some(Stay { zone: zone.clone(), place: Some(fix.point) });
-            }
-            return Some(Kept);
-        }
-        let Some(Stay { zone, place }) = &self.0 else { return Some(Kept) };
-        let is_out = |fix: &Fix| {
-            zones().all(|it| scene.is_clear_of(it, fix.point) && !may_be_in(scene, it, fix, *place))
-        };
-        let few = scene.last_few().filter(|it| it.iter().all(is_out))?;
-        Some(Broken(few[0], format!("it has left {}", scene.rules().zone_name(zone))))
-    }
-}
 
 fn is_forbidden(scene: &Scene, zone: &String) -> bool {
     let permitting = scene.undeclared().unwrap_or(*scene).plans();

@@ -13,6 +13,7 @@ mod corridor;
 mod crossing;
 mod dark;
 mod erased;
+mod exit;
 mod fence;
 mod inquiry;
 mod lonely;
@@ -20,6 +21,7 @@ pub mod plan;
 pub mod rule;
 mod same_way;
 mod scene;
+mod sides;
 pub mod stored;
 pub mod tail;
 mod track;
@@ -48,8 +50,8 @@ pub struct Guard {
     pub(crate) contact: dark::Contact,
     /// Fixes that the next slice's evidence lacks, and that may decide a crossing or a leap.
     clues: Vec<Fix>,
-    detours: corridor::Detours,
-    secured: fence::Secured,
+    detours: sides::Sides,
+    exits: exit::Exits,
     visits: fence::Visits,
     trace: track::Trace,
     site: Option<lonely::Site>,
@@ -98,7 +100,7 @@ impl Patrol {
 
     /// Whether an open alert tells of any breach of a rule.
     fn is_told(&self, vehicle: &Vehicle, rule: Rule) -> bool {
-        !matches!(rule, Rule::Corridor | Rule::Entry | Rule::Leap)
+        !matches!(rule, Rule::Corridor | Rule::Exit | Rule::Entry | Rule::Leap)
             && self.broken(vehicle).contains(&rule)
     }
 }

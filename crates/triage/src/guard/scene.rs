@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use convoy_core::{Fix, Millis, Point, Vehicle};
+use convoy_core::{Fix, Millis, Point};
 
 use super::plan::{Corridor, Plan};
 use super::rule::Finding::{self, Broken, Kept};
@@ -23,7 +23,6 @@ pub const WILD_MS: Millis = 8_000;
 #[derive(Clone, Copy)]
 pub struct Scene<'a> {
     pub round: &'a Round,
-    pub vehicle: &'a Vehicle,
     /// Those of the whole round.
     pub orders: &'a Orders,
     /// Whether the plans that it has by its tenant's tags count.
@@ -44,21 +43,8 @@ fn around(place: Point, away_m: f64) -> impl Iterator<Item = Point> {
 
 impl<'a> Scene<'a> {
     /// With all its plans, at the end of the slice.
-    pub fn new(
-        round: &'a Round,
-        vehicle: &'a Vehicle,
-        orders: &'a Orders,
-        track: &'a [Fix],
-    ) -> Self {
-        Self {
-            round,
-            vehicle,
-            orders,
-            with_declared: true,
-            now_ms: round.end_ms(),
-            track,
-            late: None,
-        }
+    pub fn new(round: &'a Round, orders: &'a Orders, track: &'a [Fix]) -> Self {
+        Self { round, orders, with_declared: true, now_ms: round.end_ms(), track, late: None }
     }
 
     /// The same fixes under the rules of another instant.

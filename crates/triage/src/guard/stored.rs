@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use convoy_core::{Fix, Millis, Point, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
-use super::corridor::Detours;
 use super::dark::Contact;
-use super::fence::{Secured, Stay, Visits};
+use super::exit::{Secured, Stay};
+use super::fence::Visits;
 use super::lonely::Site;
 use super::rule::Rule;
+use super::sides::Sides;
 use super::track::Trace;
 use super::{Guard, tail};
 
@@ -73,7 +74,7 @@ impl From<FirstGuard> for Guard {
         let mut guard = Self {
             has_past: unheard_since.is_none(),
             contact,
-            secured,
+            exits: secured.into(),
             trace,
             alarms,
             tail: tail.into(),
@@ -95,7 +96,7 @@ pub struct SecondGuard {
     contact: Contact,
     lost_ms: Option<Millis>,
     clues: Vec<Fix>,
-    detours: Detours,
+    detours: Sides,
     secured: Secured,
     visits: Visits,
     trace: Trace,
@@ -113,7 +114,7 @@ impl From<SecondGuard> for Guard {
             contact: old.contact,
             clues: old.clues,
             detours: old.detours,
-            secured: old.secured,
+            exits: old.secured.into(),
             visits: old.visits,
             trace: old.trace,
             site: old.site,

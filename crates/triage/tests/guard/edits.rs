@@ -112,6 +112,30 @@ fn a_tenants_tag_lifts_none_of_the_services_zones() {
 }
 
 #[test]
+fn the_secure_zone_of_a_tenants_tag_ends_no_exit_of_the_services() {
+    let mill =
+        planned(&[("mill", [3_800, -200, 4_200, 200])], |it| it.secure_zones = vec!["mill".into()]);
+    let marks = [(100, 0, 0), (300, 4_000, 0), (520, 4_000, 0), (920, 14_000, 0)];
+    let tagged = declared(securing("yard"), mill);
+    let untagged = Orders { declared_plan: None, ..tagged.clone() };
+    for tagged_s in [0, 200, 350] {
+        let story = Story::new(700, way(&marks), untagged.clone()).then(tagged_s, tagged.clone());
+        story.then(450, untagged.clone()).gives("exit");
+    }
+}
+
+#[test]
+fn an_exit_goes_on_when_its_zone_changes_sides() {
+    let (own, of_tag) = (securing("yard"), declared(watched(), securing("yard")));
+    for (first, then) in [(&own, &of_tag), (&of_tag, &own)] {
+        for changed_s in [60, 115, 300] {
+            let story = Story::new(500, way(&[(100, 0, 0), (1_100, 20_000, 0)]), first.clone());
+            story.then(changed_s, then.clone()).gives("exit");
+        }
+    }
+}
+
+#[test]
 fn a_corridors_alert_goes_on_when_its_plan_changes_sides() {
     let line = [[0.0, 0.0], [900.0, 0.0]].map(place);
     let service = planned(&[], |it| it.corridor = Some(Corridor::new(&line, 400)));

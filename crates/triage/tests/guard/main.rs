@@ -280,7 +280,7 @@ fn the_secure_zone_of_a_tenants_tag_is_guarded_after_the_services_own() {
     orders.declared_plan = planned(&[], |it| it.secure_zones = vec!["mill".into()]).plan;
     orders.zones.insert(0, mill);
     let marks = [(100, 0, 0), (300, 4_000, 0), (420, 4_000, 0), (920, 14_000, 0)];
-    Story::new(640, way(&marks), orders).gives("exit /exit exit");
+    Story::new(640, way(&marks), orders).gives("exit exit");
 }
 
 fn securing_another_yard() -> Orders {
