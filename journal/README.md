@@ -121,6 +121,7 @@ found it, its cause, the fix and what that cost.
 | [ledgers](ledgers.md) | Keeping dispatchers' actions for as long as alerts. |
 | [triage](triage.md) | Priorities, tags, and alerts on groups that are not convoys. |
 | [triage-as-a-function](triage-as-a-function.md) | Triage as a state machine over the sealed input, and the corpus that scores its rules. |
+| [one-past-for-all-rules](one-past-for-all-rules.md) | One stamped past of tags, plans, zones, mutes and weights, in place of six partial ones. |
 | [sleepers](sleepers.md) | A table of where each vehicle fell silent, in place of the guard's search of history. |
 | [silences-by-fix-times](silences-by-fix-times.md) | Gaps, outages, refusals and setting off, judged the same for any tracker; and when the first day begins. |
 | [stated-accuracy](stated-accuracy.md) | Holding an `exit` against its fixes' accuracy, at no cost to other fixes. |

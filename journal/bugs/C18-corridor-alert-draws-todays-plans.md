@@ -1,6 +1,6 @@
 # C18: a corridor alert draws today's plans
 
-State: partly fixed
+State: fixed by [one past for all rules](../one-past-for-all-rules.md). What follows is from before.
 
 **Found by** an independent tester (a model), on the console of 0.6.0, in a browser.
 

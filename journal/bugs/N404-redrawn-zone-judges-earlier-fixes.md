@@ -1,6 +1,6 @@
 # N404: a redrawn zone judges the minute before by its new outline
 
-State: partly fixed
+State: fixed by [one past for all rules](../one-past-for-all-rules.md). What follows is from before.
 
 **Found by** an independent tester (a model). Release 0.6.0 does the same.
 

@@ -1,6 +1,6 @@
 # N416: a tenant lifts the service's corridor by tagging its truck
 
-State: partly fixed
+State: fixed by [one past for all rules](../one-past-for-all-rules.md). What follows is from before.
 
 **Found by** an independent tester (a model). Release 0.6.0 has it too.
 
@@ -23,4 +23,4 @@ If the service guards the truck without its declared plans, it is judged with an
 A tag that a tenant set under 0.6.0 keeps its old effect until it is changed. `scan` knows no authors, so it takes all tags for the service's.
 
 **What is left.** A tag's secure zone ends an open `exit` of the service's other plan if the truck stands in it, which [N476](N476-exit-from-a-declared-zone-is-hidden.md)'s fix brought back. If the tag is then changed, the truck drives off unguarded.
-`tests/known-bugs/open/N416-*.py` shows it. Each side needs its own stay and its own alert, which is a new stored format.
+`tests/known-bugs/cluster/fixed/N416-*.py` shows it. Each side needs its own stay and its own alert, which is a new stored format.

@@ -1,6 +1,6 @@
 # N464: a tracker's delay hides or invents a plan's own alarm when the plan changes
 
-State: open. No fix has been built.
+State: fixed by [one past for all rules](../one-past-for-all-rules.md). What follows is from before.
 
 **Found by** an independent tester (a model). Release 0.6.0 has it too.
 
@@ -10,4 +10,4 @@ State: open. No fix has been built.
 
 **Left to try.** Judge these alarms by their own time, as for a plan that ends by `until`. An alarm's time may be wrong or missing, so that rule must not hide one from a wrong clock.
 
-**Expected failure.** `tests/known-bugs/open/N464-*.py`.
+**Expected failure.** `tests/known-bugs/cluster/fixed/N464-*.py`.

@@ -1,6 +1,6 @@
 # N468: a renamed forbidden zone ends its `entry` and raises a second, if its old name is used again
 
-State: open
+State: fixed by [one past for all rules](../one-past-for-all-rules.md). What follows is from before.
 
 **Found by** an independent tester (a model). Release 0.6.0 passes.
 
@@ -11,6 +11,6 @@ State: open
 **Fix.** Case (a) is fixed. If a truck is clear of the zone of that name, and that no longer holds the place of entry, the visit passes to the forbidden zones which hold that place and which it has not left.
 Case (b) is open. To triage it looks like a plan that forbids another zone over the same place, which is a new entry. Telling them apart needs a stored identity for zones.
 
-**Test.** For (a), `giving_a_renamed_zones_name_to_another_changes_no_alert`, which failed before. For (b), `open_n468_*` and `tests/known-bugs/open/N468-renamed-zone-whose-name-is-reused.py`, expected failures.
+**Test.** For (a), `giving_a_renamed_zones_name_to_another_changes_no_alert`, which failed before. For (b), `open_n468_*` and `tests/known-bugs/cluster/fixed/N468-renamed-zone-whose-name-is-reused.py`, expected failures.
 
 **Cost.** None.

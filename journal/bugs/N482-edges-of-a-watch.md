@@ -1,6 +1,6 @@
 # N482: some rules still go by the watch at the close
 
-State: open. No fix has been built.
+State: fixed by [one past for all rules](../one-past-for-all-rules.md). What follows is from before.
 
 **Found by** an independent tester (a model). It is what N403's fix has left.
 
@@ -14,4 +14,4 @@ State: open. No fix has been built.
 Also seen, without scripts: a tracker that reports once a minute can raise a brief `silent` if it is switched off just after its watch ends.
 Swapping 99,000 watches every 10 s took 1.8 GB at its peak, against 0.6 GB before N403's fix.
 
-**Expected failure.** `tests/known-bugs/open/N482-*.py`.
+**Expected failure.** `tests/known-bugs/cluster/fixed/N482-*.py`.

@@ -1,6 +1,6 @@
 # N483: replacing zones that plans name is refused at half the stated size
 
-State: open. No fix has been built.
+State: fixed by [one past for all rules](../one-past-for-all-rules.md). What follows is from before.
 
 **Found by** an independent tester (a model). It is a cost of N404's fix.
 
@@ -8,4 +8,4 @@ State: open. No fix has been built.
 
 **Cause.** The former outlines are kept, and `zones::save` counts them against `SAVED_BYTES_MAX`. Muted zones and zones of risk already did that.
 
-**Expected failure.** `tests/known-bugs/open/N483-*.py`.
+**Expected failure.** `tests/known-bugs/cluster/fixed/N483-*.py`.
