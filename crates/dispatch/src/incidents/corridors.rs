@@ -47,7 +47,7 @@ pub async fn of(
     };
     let rules = dispatch.rules.current(&*dispatch.service).await?;
     let vehicle = tenant.map_or(Ok(vehicle.clone()), |it| it.stored(vehicle)).unwrap_or_default();
-    let span_ms = summary.ranking.since.as_millisecond()..summary.raised.as_millisecond();
+    let span_ms = summary.ranking.since.as_millisecond()..summary.started.as_millisecond();
     Ok(Some(left(&rules, (&vehicle, Point::from_degrees(place.lat, place.lon)), span_ms, tenant)))
 }
 
