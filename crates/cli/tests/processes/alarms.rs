@@ -191,3 +191,27 @@ fn a_bad_option_costs_a_trackers_position_but_not_its_alarm() {
     assert!(old["code"] == "alarm_lost" && old.to_string().contains("Nowhere"), "{old}");
     assert_eq!(site.run(&format!("export --url {url} --late")).matches(",sos").count(), 4);
 }
+
+#[test]
+fn a_file_that_is_sent_again_raises_nothing_again_even_if_it_has_grown() {
+    let (site, (hook, messages)) = (Site::new(), receiver());
+    let url = &site.up("--nodes 1 --clock-speed 10")[0].url;
+    call(url, Method::PUT, "/v1/webhooks/pager", json!({"url": hook}));
+    let now_ms = status(&ConnectArgs::of_urls([url])).now_ms;
+    let others =
+        String::from_iter((0..200).map(|it| format!("v{it},{now_ms},{},8,\n", 10 + it % 70)));
+    let mut csv = format!("vehicle,time,lat,lon,alarm\n{others}");
+    // The same press of a clock that was never set, one without a time, and one more of each every time.
+    for body in ["binary", "csv", "json-lines"] {
+        csv += "t,2000-01-01T00:00:00Z,48,11,sos\nt,,,,sos\n";
+        std::fs::write(site.path("a.csv"), &csv).unwrap();
+        (0..2).for_each(|_| _ = site.run(&format!("send a.csv --url {url} --body {body}")));
+    }
+    let sent = status(&ConnectArgs::of_urls([url])).published;
+    let listed = || call(url, Method::GET, "/v1/webhooks", Value::Null)["webhooks"][0].take();
+    let through = || listed()["after"].as_str().and_then(|it| it.parse::<i64>().ok());
+    eventually("the webhook has passed those slices", || through() > Some(sent + 2));
+    let ids = std::collections::BTreeSet::from_iter(messages.try_iter().map(|it| it.0));
+    assert_eq!(ids.len(), 6, "{ids:?}");
+    site.run(&format!("verify --url {url} --triage"));
+}

@@ -41,8 +41,20 @@ const RETRY_GAP: Duration = Duration::from_millis(50);
 const ENDPOINTS_GAP: Duration = Duration::from_secs(1);
 
 pub async fn run_endpoints(dispatch: &Arc<Dispatch>) {
-    let of_tenants = Mutex::default();
-    tokio::join!(run_own(dispatch, &of_tenants), tenants::runner::run(dispatch, &of_tenants));
+    loop {
+        let (era, of_tenants) = (dispatch.service.era(), Mutex::default());
+        // The ledger of alarms would use numbers again that the lanes have passed.
+        let have_gone_back = async {
+            while dispatch.service.era() == era {
+                sleep(ENDPOINTS_GAP).await;
+            }
+        };
+        tokio::select! {
+            () = have_gone_back => {}
+            () = run_own(dispatch, &of_tenants) => {}
+            () = tenants::runner::run(dispatch, &of_tenants) => {}
+        }
+    }
 }
 
 /// Waits for as long as the cluster is a drill. No message's ID can be made without the result.

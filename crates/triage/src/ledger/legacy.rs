@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use convoy_core::{Alarms, Fix, Millis, Settings, Vehicle};
 use serde::{Deserialize, Serialize};
 
-use super::repeats::{Halt, PressKey, Repeats};
+use super::repeats::{PressKey, Repeats};
 use super::{Presses, Sheet};
 use crate::Rule;
 use crate::state::State;
@@ -29,6 +29,15 @@ pub struct AlarmLog {
     undated: BTreeMap<PressKey, Millis>,
     halts: Vec<Halt>,
     last_kept: Option<Fix>,
+}
+
+/// The time of an alarm, while its vehicle had sent no later one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Halt {
+    time_ms: Millis,
+    since_ms: Millis,
+    /// When each name last came with it.
+    heard_ms: BTreeMap<Alarms, Millis>,
 }
 
 impl Heard {
@@ -63,7 +72,10 @@ impl State {
         let sheet = |log: AlarmLog| {
             let AlarmLog { spans_ms, arrived_ms, presses, undated, halts, .. } = log;
             let heard = settings.closed_at(arrived_ms);
-            let repeats = Repeats { spans_ms, presses, undated, halts };
+            // When each press came was not kept. Its own time is no later, which errs towards telling.
+            let presses = presses.into_iter().map(|it| (it, it.0.min(arrived_ms))).collect();
+            let heard_ms = halts.into_iter().flat_map(|it| it.heard_ms).collect();
+            let repeats = Repeats { spans_ms, presses, undated, heard_ms, ..Repeats::default() };
             Sheet { slice: heard, heard, open: None, repeats }
         };
         let mut sheets = BTreeMap::from_iter(logs.map(|(vehicle, log)| (vehicle, sheet(log))));

@@ -87,11 +87,11 @@ impl Sheet {
         open.and_then(Assessment::presses).map_or(Alarms::NONE, |it| it.names)
     }
 
-    /// Whether [`Self::hear`] needs the vehicle's positions: to place the row, or to see if its clock runs.
+    /// Whether [`Self::hear`] needs the vehicle's positions, to place the row.
     pub fn needs_track(&self, settings: &Settings, row: &AlarmRow, heeded: Alarms) -> bool {
         let named = self.named(settings, row);
-        let verdict = self.repeats.clone().judge(settings, row, [heeded, named], &[]);
-        !verdict.news.is_empty() && (row.fix.is_unplaced() || verdict.is_in_doubt)
+        row.fix.is_unplaced()
+            && !self.repeats.clone().judge(settings, row, [heeded, named]).news.is_empty()
     }
 
     /// Whether some alarms of the present are only states that its open alert tells of already.
@@ -114,8 +114,8 @@ impl Sheet {
         let overdue = self.ends_in(settings).filter(|it| *it < slice);
         let mut entries = Vec::from_iter(overdue.and_then(|it| self.end(terms, it, None)));
         let named = self.named(settings, row);
-        let Verdict { news, is_fresh, has_press, .. } =
-            self.repeats.judge(settings, row, [heeded, named], track);
+        let Verdict { news, is_fresh, has_press } =
+            self.repeats.judge(settings, row, [heeded, named]);
         if is_fresh {
             self.heard = slice;
         }

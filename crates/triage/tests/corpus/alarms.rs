@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use convoy_core::{Alarms, Fix, Point, Settings};
+use convoy_core::{Alarms, DeliveryId, Fix, Point, Settings};
 use convoy_triage::{Entry, Local, Machine, Plan, Rule};
 
 use crate::{START_MS, Watched};
@@ -17,6 +17,16 @@ fn placed(s: i64, name: &str) -> Fix {
 
 fn unplaced(s: i64, name: &str) -> Fix {
     Fix { point: Point::default(), ..placed(s, name) }
+}
+
+/// As one of convoy's senders passes it on.
+fn sent(fix: Fix, number: i64) -> Fix {
+    Fix { alarms: fix.alarms.delivered_as(DeliveryId::new(b"", number as u64)), ..fix }
+}
+
+/// As it is stored if it came with its vehicle's next positions.
+fn old(fix: Fix) -> Fix {
+    Fix { alarms: fix.alarms.marked_old(), ..fix }
 }
 
 /// A truck that has GPS for so many seconds, and its alarms by the second of their arrival.
@@ -65,8 +75,10 @@ fn a_press_in_a_backlog_is_raised_after_a_later_one() {
 
 #[test]
 fn no_repeat_is_raised_however_many_came_between() {
-    let presses = |at_s| (0..600).map(move |s| (at_s, placed(s - 600, "sos")));
-    assert_eq!(heard([100, 200, 2_000].into_iter().flat_map(presses)), "A.");
+    for copy in [sent, |fix, _| old(fix)] {
+        let presses = |at_s| (0..600).map(move |s| (at_s, copy(placed(s - 600, "sos"), s)));
+        assert_eq!(heard([100, 200, 2_000].into_iter().flat_map(presses)), "A.");
+    }
     let in_1980 = Fix { time_ms: 315_964_819_000, ..unplaced(0, "powerCut") };
     assert_eq!(heard((100..2_000).step_by(100).map(|s| (s, in_1980))), "A.");
     assert_eq!(heard([(100, unplaced(160, "sos")), (200, placed(160, "sos"))]), "A.");
@@ -149,7 +161,7 @@ fn a_press_without_gps_is_raised_at_the_last_place_or_at_none() {
 
 #[test]
 fn an_alert_ends_and_no_repeat_is_raised_though_its_truck_was_unguarded_at_one_close() {
-    let mut local = truck(3_100, [101, 1_500].map(|s| (s, placed(101, "sos"))));
+    let mut local = truck(3_100, [101, 1_500].map(|s| (s, sent(placed(101, "sos"), 0))));
     let parts = [(100, true), (110, false), (690, true), (3_000, true)];
     assert_eq!(parts.map(|(s, is)| course(&run(&mut local, s, is))), ["", "A", "", "."]);
 }
@@ -232,63 +244,60 @@ fn two_presses_of_an_unset_clock_within_a_minute_both_count() {
     assert_eq!(heard([(100, blind), (160, blind)]), "A+.");
 }
 
+/// N161. Without IDs, these are the same to the cluster as so many presses.
 #[test]
-#[should_panic(expected = "N161")]
-#[expect(non_snake_case, reason = "it names a bug")]
-fn open_N161_a_retried_press_of_an_unset_clock_counts_once() {
+fn a_senders_retries_raise_nothing_whatever_the_trackers_clock() {
     let blind = Fix { time_ms: 946_684_800_000, ..unplaced(0, "sos") };
-    assert_eq!(heard([100, 101, 160, 400, 410, 2_000].map(|s| (s, blind))), "A+.A.", "N161");
-}
-
-#[test]
-#[should_panic(expected = "N161")]
-#[expect(non_snake_case, reason = "it names a bug")]
-fn open_N161_a_last_row_that_is_sent_again_after_minutes_raises_nothing() {
-    let rows = [100, 400].map(|s| (s, placed(100, "sos")));
-    assert_eq!(course(&run(&mut truck(101, rows), 3_000, true)), "A.", "N161");
-}
-
-#[test]
-#[should_panic(expected = "N161")]
-#[expect(non_snake_case, reason = "it names a bug")]
-fn open_N161_a_row_of_a_clock_that_is_ahead_raises_nothing_if_it_is_sent_again_after_minutes() {
-    let sos = Fix { time_ms: fix_at(7_300).time_ms, ..placed(100, "sos") };
-    let found = course(&run(&mut truck(50, [(100, sos), (2_000, sos)]), 3_000, true));
-    assert!(found.starts_with("A."), "{found}");
-    assert_eq!(found, "A.", "N161");
-}
-
-/// The second is the same to the cluster as a retry.
-#[test]
-#[should_panic(expected = "N161")]
-#[expect(non_snake_case, reason = "it names a bug")]
-fn open_N161_a_second_press_of_a_stuck_clock_counts_within_two_minutes() {
-    let presses = |again_s| {
-        let rows = [100, again_s].map(|s| (s, placed(100, "sos")));
-        course(&run(&mut truck(101, rows), 3_000, true))
-    };
-    assert_eq!(presses(300), "A+.");
-    assert_eq!(presses(160), "A+.", "N161");
-}
-
-/// The second is the same to the cluster as an old row that a sound tracker sends again.
-#[test]
-#[should_panic(expected = "N161")]
-#[expect(non_snake_case, reason = "it names a bug")]
-fn open_N161_a_second_press_counts_if_its_clock_sticks_before_the_latest_position() {
-    let found =
-        course(&run(&mut truck(200, [300, 2_000].map(|s| (s, placed(100, "sos")))), 3_000, true));
-    assert!(found.starts_with("A."), "{found}");
-    assert_eq!(found, "A.A.", "N161");
-}
-
-/// The last is the same to the cluster as a second cut.
-#[test]
-#[should_panic(expected = "N161")]
-#[expect(non_snake_case, reason = "it names a bug")]
-fn open_N161_a_row_of_a_stuck_clock_that_is_sent_again_much_later_raises_nothing() {
+    let tries = [(100, 1), (101, 1), (160, 1), (400, 2), (410, 2), (2_000, 3)];
+    assert_eq!(heard(tries.map(|(s, number)| (s, sent(blind, number)))), "A+.A.");
+    let ahead = Fix { time_ms: fix_at(7_300).time_ms, ..placed(100, "sos") };
     let in_1980 = Fix { time_ms: 315_964_819_000, ..unplaced(0, "powerCut") };
-    assert_eq!(heard([100, 200, 2_000].map(|s| (s, in_1980))), "A.", "N161");
+    for row in [placed(100, "sos"), placed(100, "accident"), ahead, in_1980] {
+        let rows = [100, 400, 2_000].map(|s| (s, sent(row, 0)));
+        assert_eq!(course(&run(&mut truck(101, rows), 3_000, true)), "A.");
+    }
+}
+
+/// A tracker's own resend is a new message to its broker.
+#[test]
+fn a_press_with_the_same_bytes_is_a_resend_for_two_minutes_whatever_its_id() {
+    let presses = |again_s| heard([100, again_s].map(|s| (s, sent(placed(100, "sos"), s))));
+    assert_eq!([160, 220, 221].map(presses), ["A.", "A.", "A+."]);
+}
+
+/// N161
+#[test]
+fn a_second_press_counts_if_its_clock_sticks_before_the_latest_position() {
+    let rows = [300, 2_000].map(|s| (s, placed(100, "sos")));
+    assert_eq!(course(&run(&mut truck(200, rows), 3_000, true)), "A.A.");
+}
+
+#[test]
+fn any_copies_that_a_sender_makes_leave_the_count_of_presses_unchanged() {
+    for seed in 0..300_u64 {
+        let mut rolls =
+            (0..).map(|it| convoy_core::vehicle_hash(format!("{seed} {it}").as_bytes()));
+        let mut roll = |sides: u64| (rolls.next().unwrap() % sides) as i64;
+        let (clock, row) = (roll(5), [placed, unplaced][roll(2) as usize]);
+        let (presses, mut rows, mut pressed_s) = (1 + roll(8), Vec::new(), 0);
+        for number in 0..presses {
+            // A clock that is set, and stands still, has a press within two minutes taken for a resend.
+            pressed_s += if clock < 2 { 121 } else { 1 } + roll(150);
+            let arrivals_s =
+                [pressed_s].into_iter().chain((0..roll(4)).map(|_| pressed_s + roll(1_500)));
+            for arrival_s in Vec::from_iter(arrivals_s) {
+                let [stuck, ahead, running, on_arrival] =
+                    [0, 90_000, pressed_s, arrival_s].map(|s| fix_at(s).time_ms);
+                let time_ms = [stuck, ahead, running, on_arrival, 946_684_800_000][clock as usize];
+                rows.push((arrival_s, sent(Fix { time_ms, ..row(0, "sos") }, number)));
+            }
+        }
+        rows.sort_by_key(|it| it.0);
+        let entries = run(&mut truck(0, rows), 5_000, true);
+        let ends = entries.iter().filter(|it| it.assessment.is_closed());
+        let counted: u32 = ends.map(|it| it.assessment.alarms()).sum();
+        assert_eq!(i64::from(counted), presses, "seed {seed}");
+    }
 }
 
 /// That release saved the same for it as for a press with GPS at 100 s.
@@ -320,7 +329,7 @@ fn a_press_that_is_sent_again_with_its_zone_raises_nothing_but_any_other_does() 
         let sos = row(100, "sos");
         let first = (100, Fix { time_ms: Fix::zoneless_ms(sos.time_ms + zone_ms), ..sos });
         let moved = |s: i64| (1_000, Fix { time_ms: sos.time_ms + 1_000 * s, ..sos });
-        assert_eq!(heard([first, (130, sos), (900, sos)]), "A.");
+        assert_eq!(heard([first, (130, sent(sos, 0)), (900, sent(sos, 0))]), "A.");
         assert_eq!([-1, 900].map(|s| heard([first, moved(s)])), ["A.A."; 2]);
     }
 }
@@ -328,7 +337,7 @@ fn a_press_that_is_sent_again_with_its_zone_raises_nothing_but_any_other_does() 
 #[test]
 fn a_press_from_elsewhere_with_the_same_credible_time_is_raised() {
     let sos = |(at_s, s)| (at_s, Fix { time_ms: fix_at(100).time_ms, ..placed(s, "sos") });
-    let rows = [(100, 100), (120, 120), (130, 100), (2_000, 2_000), (2_100, 120)];
+    let rows = [(100, 100), (120, 120), (130, 100), (2_000, 2_000), (2_100, 2_000)];
     assert_eq!(heard(rows.map(sos)), "A+.A.");
     assert_eq!(heard([(100, placed(100, "sos")), (130, unplaced(100, "sos"))]), "A+.");
 }
@@ -350,15 +359,12 @@ fn a_tracker_that_repeats_its_last_fix_has_each_alarm_raised_but_no_prompt_retry
 }
 
 #[test]
-fn any_later_time_shows_that_a_clock_runs_and_so_that_a_repeat_is_one() {
-    let sos = placed(100, "sos");
-    for later in [fix_at(101), placed(101, "door")] {
-        for at_s in [200, 300, 400] {
-            let rows = [(300, sos), (at_s, later), (600, sos), (2_000, sos)];
-            assert_eq!(course(&run(&mut truck(101, rows), 3_000, true)), "A.");
-        }
-    }
-    assert_eq!(course(&run(&mut truck(106, [(500, sos), (2_000, sos)]), 3_000, true)), "A.");
+fn a_state_that_is_sent_again_is_a_repeat_once_a_later_report_shows_that_its_clock_runs() {
+    let reports = |at_s| [100, 110].map(|s| (at_s + s, placed(s, "tow")));
+    let [first, last] = reports(1_000);
+    assert_eq!(heard(reports(0).into_iter().chain([first])), "A.");
+    assert_eq!(heard(reports(0).into_iter().chain([(last.0, old(last.1))])), "A.");
+    assert_eq!(heard(reports(0).into_iter().chain([last])), "A.A.");
 }
 
 #[test]
@@ -389,7 +395,7 @@ fn a_backlog_places_a_press_whenever_it_came_and_the_guard_began() {
 fn a_press_that_is_sent_again_with_later_fixes_is_a_repeat() {
     let sos = placed(100, "sos");
     let backlog = (110..280).step_by(10).map(|s| (281, fix_at(s)));
-    let rows = [(100, sos), (281, sos)].into_iter().chain(backlog);
+    let rows = [(100, sos), (281, old(sos))].into_iter().chain(backlog);
     assert_eq!(course(&run(&mut truck(101, rows), 3_000, true)), "A.", "N345");
 }
 
@@ -432,9 +438,9 @@ fn a_time_that_is_ahead_neither_hides_a_stuck_clock_nor_doubles_a_running_one() 
         assert_eq!(of_rows("sos", [(100, 9_000), (120, s), (1_000, s)]), "A+.A.", "{s}");
     }
     assert_eq!(of_rows("sos", [(100, 100), (200, 9_000), (1_000, 100)]), "A+.A.");
-    assert_eq!(of_rows("sos", [(100, 3_700), (200, 3_800), (1_000, 3_700)]), "A+.");
+    assert_eq!(of_rows("sos", [(100, 3_700), (200, 3_800), (210, 3_700)]), "A+.");
     let sos = placed(200, "sos");
-    assert_eq!(heard([(100, sos), (1_000, sos)]), "A.");
+    assert_eq!(heard([(100, sos), (1_000, old(sos))]), "A.");
 }
 
 /// N367
