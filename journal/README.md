@@ -81,6 +81,8 @@ found it, its cause, the fix and what that cost.
 | [history](history.md) | Keeping old files apart from the logs, merged and indexed. |
 | [late-positions](late-positions.md) | Keeping positions that come after their close, each once, and trackers' alarms. |
 | [alarm-ledger](alarm-ledger.md) | Deciding each alarm once, without waiting for a slice; the defaults for an SOS; floods. |
+| [alarm-lane](alarm-lane.md) | A second cursor for each webhook, so that no message holds up an SOS. |
+| [repeated-alarms](repeated-alarms.md) | One rule for repeats, and where a delivery ID comes from and is stored. |
 | [alarms-at-the-door](alarms-at-the-door.md) | Why no request can drop an alarm in silence, whatever its size or shape. |
 | [going-back](going-back.md) | The epoch, why a restore turns retention off, expired objects, a lost control log, and a typo in the store. |
 | [erasure-outlasts-a-restore](erasure-outlasts-a-restore.md) | The journal that a restore replays, drills and takeovers, and what explains a missing object. |

@@ -1,6 +1,6 @@
 # N161: a clock that stands still hides a second SOS
 
-State: fixed, as far as the bytes allow. It came with the fix of [N56](N56-repeated-alarm-row-moves.md).
+State: fixed, as far as the input allows. See [repeated-alarms](../repeated-alarms.md), which replaces the rule below. It came with the fix of [N56](N56-repeated-alarm-row-moves.md).
 
 **Found by** an independent tester (a model), by reading that fix. A script then showed it. 0.6.0 passes that script.
 

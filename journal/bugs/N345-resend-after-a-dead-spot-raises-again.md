@@ -1,6 +1,6 @@
 # N345: an SOS that is sent again after a dead spot is raised again
 
-State: open
+State: fixed where the rows come in one request. One by one, they are the input of a second press. See [repeated-alarms](../repeated-alarms.md).
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # N467: a webhook that was down misses an SOS which its live twin got
 
-State: open
+State: fixed. See [alarm-lane](../alarm-lane.md).
 
 **Found by** an independent tester (a model). Release 0.6.0 has the case with the mute, and passes the other.
 
@@ -10,4 +10,4 @@ State: open
 
 **Fix.** None has been built. The ledger would have to keep each press's place and time, which changes a stored format.
 
-**Test.** `tests/known-bugs/open/N467-dead-webhook-loses-an-sos.py`, an expected failure.
+**Test.** `tests/known-bugs/cluster/fixed/N467-*.py`.

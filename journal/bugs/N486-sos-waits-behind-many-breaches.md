@@ -1,6 +1,6 @@
 # N486: an SOS waits at a webhook behind all of a slice's breaches
 
-State: open. No fix has been built.
+State: fixed. See [alarm-lane](../alarm-lane.md).
 
 **Found by** an independent tester (a model). N466's fix has made it worse, since a slice's sure breaches are no longer bounded.
 
@@ -8,4 +8,4 @@ State: open. No fix has been built.
 
 **Cause.** A webhook finishes its slice before it takes an urgent alarm.
 
-**Script.** `tests/known-bugs/stress/N486-*.py`. It goes by the machine's speed, so CI does not run it.
+**Script.** `tests/known-bugs/stress/fixed/N486-*.py`.

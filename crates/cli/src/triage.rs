@@ -61,8 +61,9 @@ pub struct Triage {
     rules: Arc<dyn Rules>,
     pub settings: Settings,
     changes: Vec<SettingsChange>,
-    /// How often each row came that may have been kept, less the times that it was saved.
-    unsaved: BTreeMap<Row, u32>,
+    /// Each time that a row came which may have been kept, less the times that it was saved. Only these
+    /// alarms tell how they were sent, which the plain export leaves out.
+    unsaved: BTreeMap<Row, Vec<Alarms>>,
     /// Those that the rows had, by `received`, vehicle and time. The plain export leaves them out.
     accuracies_m: BTreeMap<(Millis, Vehicle, Millis), u16>,
 }
@@ -92,11 +93,9 @@ impl Triage {
             let row = (received_ms, Vehicle::from_utf8_lossy(vehicle), fix.time_ms);
             fix.state_accuracy(self.accuracies_m.remove(&row).map_or(0, |m| 100 * i64::from(m)));
         }
-        self.local.fixes.add(vehicle, [(fix, received_ms)]);
         let row = self.if_it_may_be_kept((vehicle, fix, received_ms));
-        if let Some(count) = row.and_then(|it| self.unsaved.get_mut(&it)) {
-            *count = count.saturating_sub(1);
-        }
+        fix.alarms = row.and_then(|it| self.unsaved.get_mut(&it)?.pop()).unwrap_or(fix.alarms);
+        self.local.fixes.add(vehicle, [(fix, received_ms)]);
     }
 
     /// Takes rows for their alarms, accuracies and late fixes. Those that [`Self::add`] does not get afterwards count as kept.
@@ -107,7 +106,7 @@ impl Triage {
                 self.accuracies_m.insert(row, accuracy_m);
             }
             if let Some(row) = self.if_it_may_be_kept(row) {
-                *self.unsaved.entry(row).or_default() += 1;
+                self.unsaved.entry(row).or_default().push(fix.alarms);
             }
         }
     }
@@ -128,10 +127,11 @@ impl Triage {
         while let Some(first) = self.unsaved.first_entry()
             && first.key().0 < settings.close_of(events.slice)
         {
-            let ((received_ms, vehicle, time_ms, point, alarms), count) = first.remove_entry();
-            let fix = Fix { alarms, ..Fix::new(time_ms, point) };
-            (0..count)
-                .for_each(|_| self.local.fixes.add_kept(vehicle.as_bytes(), fix, received_ms));
+            let ((received_ms, vehicle, time_ms, point, _), arrivals) = first.remove_entry();
+            for alarms in arrivals {
+                let fix = Fix { alarms, ..Fix::new(time_ms, point) };
+                self.local.fixes.add_kept(vehicle.as_bytes(), fix, received_ms);
+            }
         }
         let open = (settings.close_of(events.slice), Vehicle::default(), Millis::MIN);
         self.accuracies_m = self.accuracies_m.split_off(&open);

@@ -200,7 +200,7 @@ fn a_file_that_is_sent_again_raises_nothing_again_even_if_it_has_grown() {
     let now_ms = status(&ConnectArgs::of_urls([url])).now_ms;
     let others =
         String::from_iter((0..200).map(|it| format!("v{it},{now_ms},{},8,\n", 10 + it % 70)));
-    let mut csv = format!("vehicle,time,lat,lon,alarm\n{others}");
+    let mut csv = format!("vehicle,time,lat,lon,alarm\n{others}timely,{now_ms},1,1,sos\n");
     // The same press of a clock that was never set, one without a time, and one more of each every time.
     for body in ["binary", "csv", "json-lines"] {
         csv += "t,2000-01-01T00:00:00Z,48,11,sos\nt,,,,sos\n";
@@ -212,6 +212,6 @@ fn a_file_that_is_sent_again_raises_nothing_again_even_if_it_has_grown() {
     let through = || listed()["after"].as_str().and_then(|it| it.parse::<i64>().ok());
     eventually("the webhook has passed those slices", || through() > Some(sent + 2));
     let ids = std::collections::BTreeSet::from_iter(messages.try_iter().map(|it| it.0));
-    assert_eq!(ids.len(), 6, "{ids:?}");
+    assert_eq!(ids.len(), 7, "{ids:?}");
     site.run(&format!("verify --url {url} --triage"));
 }

@@ -43,9 +43,9 @@ cluster.call("PUT", "/v1/webhooks/pager", {"url": url + "pager"})
 cluster.call("PUT", "/v1/tenant-webhooks/acme", {"url": url + "acme"})
 cluster.play([Tracker("acme::dark", path((0, 0, 9000)), off=[(30, 1e9)]), Tracker("acme::towed", path((0, 0, 5000)))])
 cluster.at(120)
-cluster.send([cluster.row("acme::towed", 120.1, degrees(0, 5000), "tow")])
 have_come = lambda *vehicles: all(told(a, b) or told(a, b, refused) for a in names for b in vehicles)
 need(wait_for(lambda: have_come("dark")), "no dark alert was sent")
+cluster.send([cluster.row("acme::towed", round(cluster.now()) + 0.1, degrees(0, 5000), "tow")])
 
 pressed = round(cluster.now())
 cluster.send([cluster.row("acme::robbed", pressed - it, degrees(0, 0), "sos") for it in (0, 1)])
@@ -60,7 +60,9 @@ if is_picky:
     need(wait_for(lambda: "an alarm of slice" in (listed()["problem"] or "")), "the refused alarm is not shown")
     # A change repeats the messages that are not yet saved as delivered.
     need(wait_for(lambda: listed()["delivered"] >= 2), "the presses are not saved as delivered")
-    cluster.call("PATCH", "/v1/webhooks/pager", {"after": str(told("pager", "towed", refused)[0]["data"]["slice"])})
+    towed_in = told("pager", "towed", refused)[0]["data"]["slice"]
+    need(wait_for(lambda: cluster.call("GET", "/v1/status")["published"] >= towed_in), "its slice does not close")
+    cluster.call("PATCH", "/v1/webhooks/pager", {"after": str(towed_in)})
     time.sleep(2)
 is_picky = False
 goal = cluster.call("GET", "/v1/status")["published"] + 3

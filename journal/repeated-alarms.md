@@ -1,0 +1,57 @@
+# One rule for repeated alarms
+
+## The problem
+
+A tracker whose clock stands still sends the same bytes for each press. So does a retry. 0.6.1 guessed between the two by whether the vehicle
+had sent a later position, which needed a read of its track. The guess hid every second press of a clock that stuck before the latest position
+([N161](bugs/N161-stuck-clock-hides-a-second-sos.md)). It also paged twice for a resend after a dead spot
+([N345](bugs/N345-resend-after-a-dead-spot-raises-again.md)), and for convoy's own retries of a row with an unset clock or no time.
+
+## The rule
+
+Known bytes count again, unless they have a known delivery ID, come within two minutes of their first arrival, or come with a backlog.
+An unset clock has only the ID. A new ID proves nothing, since a tracker's own resend is a new message to its broker.
+
+The backlog is seen by the gateway, which marks the row. The proposal was "any later fix of the vehicle in the same body". A bridge batches
+whatever is waiting, so that would hide a second press in a garage as soon as the truck drove out. The later fix must be from within two
+minutes of the alarm's time: only that shows that the clock ran on from there.
+
+**What it costs.** A tracker that resends only its old SOS, minutes later and by itself, now pages again. It is the same input as a second press.
+Two identical presses within two minutes still count once, for the same reason.
+
+## Where the ID is stored
+
+| option | cost to a fix without alarms | why not, or why |
+|---|---|---|
+| A 64-bit field of `Fix` | 40 bytes in place of 32, in every buffer | It also changes every stored form that has a `Fix`. |
+| A table of IDs at the gateway or on a shard | none | A timely row and its copy are stored on two shards, and a note beside the row is not atomic with it. |
+| **The 23 spare bits of the alarms' word** | none in size; a shift and an or for each row that is filed, and one flag in a batch | Chosen. Batches, log entries and checkpoints carry the word already. |
+
+No time was measured for that. One bit is the backlog's mark, which leaves 22. An ID is compared only with the same vehicle's of the last eight
+days at the same place, so a press is mistaken for a copy about once in four million such pairs. Comparisons of `Alarms` ignore these bits, which
+kept every other reader as it was. There is no room left for a 42nd name.
+
+The time is not compared, because each copy of a row without one is dated by its arrival. Senders hash the time that they sent into the ID instead.
+
+## Where it comes from
+
+| sender | ID | what lost |
+|---|---|---|
+| any of convoy's | a count from a random start | |
+| Kafka | topic, partition, offset and timestamp | |
+| `send` of a file | its first 4 KiB, and the alarm's number in it. A shorter file adds its time of writing | Path and time of writing page again when a log has grown. The row's bytes alone hide the press in a one-row file that is written anew each time. |
+| MQTT | packet number, topic, payload, and how often that has come without `dup` | Taking each `dup` for a copy hides a press whose first try was lost. The number alone hides presses on a broker that uses few numbers. |
+| a retained MQTT message | topic and payload, and the backlog's mark | Asking for the retain flag on live messages would give all of a stuck tracker's presses one ID. |
+| HTTP | `Idempotency-Key`, query and body | |
+
+The MQTT count is in memory. A restarted bridge can mistake a new message for an old one if the broker gives it the same number and it has the
+same bytes. Mosquitto does so once in 65,535 messages, or after it has lost the session. That is N501.
+
+## Tests
+
+`any_copies_that_a_sender_makes_*` in `triage/tests/corpus/alarms.rs` has 300 seeds over five kinds of clock. `each_press_has_one_delivery_id_*`
+in the MQTT bridge has 40 seeds of cuts, restarts and spooling. `a_file_that_is_sent_again_*` runs `send`, a cluster and `verify`.
+
+## A wrong guess
+
+The two minutes first began anew with each press that counted. An older test showed that this hid a third press which 0.6.1 had told.
