@@ -99,7 +99,7 @@ impl Sheet {
         self.named(settings, row).contains(heeded) && self.repeats.are_lasting(row, heeded)
     }
 
-    /// Decides a stored row, of whose alarms these are [heeded](super::heeded). Give it each row once.
+    /// Decides a stored row, of whose alarms these are [heeded](super::heeded()). Give it each row once.
     pub fn hear(
         &mut self,
         terms: Terms,
