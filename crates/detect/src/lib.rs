@@ -15,13 +15,14 @@ mod blocks;
 pub mod cells;
 pub mod chain;
 mod deferred;
-mod legacy;
+mod edition;
 pub mod local;
 mod shard;
 pub mod track;
 
 pub use convoy_core::{SHARDS_MAX, shard_of};
 pub use deferred::Deferred;
+pub use edition::Edition;
 pub use shard::{
     Backlog, Capture, Draft, LoadError, PackedFixes, Parcel, Segments, Shard, Unfiled,
 };

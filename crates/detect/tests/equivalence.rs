@@ -470,36 +470,10 @@ fn a_damaged_snapshot_never_panics() {
 }
 
 #[test]
-fn a_snapshot_keeps_the_rule_of_cleaning() {
-    for cleaning in [track::Cleaning::LoneFixes, track::Cleaning::Excursions] {
+fn a_snapshot_keeps_the_edition() {
+    for edition in [convoy_detect::Edition::Fourth, convoy_detect::Edition::Fifth] {
         let mut shard = Shard::new(Settings::default(), 0, 1, 0);
-        shard.set_cleaning(cleaning);
-        assert_eq!(Shard::load(&shard.capture().save()).unwrap().cleaning(), cleaning);
+        shard.set_edition(edition);
+        assert_eq!(Shard::load(&shard.capture().save()).unwrap().edition(), edition);
     }
-}
-
-/// A slice that was begun before an upgrade. The numbers are what release 0.5.0 gives.
-#[test]
-fn the_old_rule_gives_the_slack_and_the_clusters_of_its_release() {
-    let (mut slack, mut pairs) = (0_u64, 0);
-    for seed in 0..8 {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        let settings = Settings { group_size: 5, ..settings(rng) };
-        let mut run = Run::new(settings, 1);
-        run.local.shards_mut().for_each(|it| it.set_cleaning(track::Cleaning::LoneFixes));
-        for (&epoch, rows) in &traffic(&settings, rng, 150) {
-            run.catch_up(epoch - 1, true);
-            run.ingest(epoch, rows);
-            let shard = run.local.shards().next().unwrap();
-            let found = [shard.by_old_rule(&shard.segments())];
-            let ends = found[0].segments().iter().flat_map(|it| &it.slack[..2]);
-            slack += ends.map(|&steps| u64::from(steps)).sum::<u64>();
-            let plan = run.local.plan(3);
-            let mut labels = convoy_detect::local::label(&settings, &plan, &found).concat();
-            labels.retain(|&label| label != convoy_detect::cells::NO_LABEL);
-            labels.sort_unstable();
-            pairs += labels.chunk_by(PartialEq::eq).map(|it| it.len().pow(2)).sum::<usize>();
-        }
-    }
-    assert_eq!((slack, pairs), (2_462_612_627, 428_051));
 }

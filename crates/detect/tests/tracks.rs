@@ -2,7 +2,7 @@
 
 use convoy_core::geo::{LAT_E7_MAX, METRES_PER_E7};
 use convoy_core::{Fix, Point, Segment, Settings};
-use convoy_detect::track::{Cleaning, Judgement, clean, segment};
+use convoy_detect::track::{Judgement, clean, segment};
 
 /// Fixes on a meridian, from seconds and metres north.
 fn fixes(steps: &[(f64, f64)]) -> Vec<Fix> {
@@ -113,8 +113,6 @@ fn a_spike_goes_but_a_jump_stays() {
     let spike = [(0.0, 0.0), (10.0, 801.0), (20.0, 0.0), (30.0, 0.0)];
     assert_eq!(kept(settings, &spike), [0, 20, 30]);
     assert_eq!(kept(settings, &spike[..3]), [0, 20]);
-    // Up to cluster version 3, a last fix that follows a spike is one too.
-    assert_eq!(Cleaning::LoneFixes.apply(&settings, &fixes(&spike[..3])), fixes(&spike[..1]));
     assert_eq!(kept(settings, &[(0.0, 0.0), (10.0, 801.0)]), [0]);
     assert_eq!(kept(settings, &[(0.0, 0.0), (10.0, 799.0)]), [0, 10]);
     assert_eq!(kept(settings, &[(0.0, 0.0), (10.0, 801.0), (20.0, 801.0)]), [0, 10, 20]);

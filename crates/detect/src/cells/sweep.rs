@@ -101,9 +101,6 @@ fn sweep(
     (grid, grid_slack): (&Grid, u16),
     visitor: &mut impl Visitor,
 ) -> Vec<Range<usize>> {
-    if crate::legacy::is_old(&segments[0].segment) {
-        return Vec::from_iter(std::iter::once(0..segments.len()));
-    }
     let mut sweep = Sweep {
         segments,
         grid,

@@ -12,7 +12,6 @@ use convoy_core::{Point, Segment};
 use fearless_simd::{Level, dispatch, i32x4, i32x8, prelude::*};
 
 use super::sets::Sets;
-use crate::legacy;
 
 const LEAF_LEN_MAX: usize = 12;
 /// How many pairs of two whole sets are tried before their boxes are opened.
@@ -42,12 +41,7 @@ fn segment_of(item: &Item) -> Segment {
 
 #[inline]
 fn are_neighbours(a: &Item, b: &Item, radius_m: f64) -> bool {
-    let (a, b) = (segment_of(a), segment_of(b));
-    if legacy::is_old(&a) {
-        legacy::is_neighbour(&a, &b, radius_m)
-    } else {
-        a.is_neighbour(&b, radius_m)
-    }
+    segment_of(a).is_neighbour(&segment_of(b), radius_m)
 }
 
 #[derive(Clone, Copy)]
@@ -119,10 +113,6 @@ impl Bounds {
                 distance_m2(lat_far, lon_far, south.max(-north).max(0.0)) * (1.0 + ROUNDING);
         }
         let is_in_reach = |distances_m2: [f64; 3], a: &Item, b: &Item| {
-            if legacy::is_old(&segment_of(a)) {
-                let slack = [2, 5].map(|axis| (a[axis] + b[axis]) as u32);
-                return legacy::is_in_reach([distances_m2[0], distances_m2[1]], slack, radius_m);
-            }
             Segment::is_in_reach(
                 distances_m2,
                 [2, 5, 8].map(|axis| a[axis].max(b[axis]) as u16),

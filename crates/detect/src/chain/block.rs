@@ -285,12 +285,9 @@ fn withdraw(news: &mut Vec<New>, olds: &mut [Old], is_held: &[bool]) {
 }
 
 /// Whether a set of vehicles that are in no group becomes one.
-fn may_start(
-    Reducer { settings, trust, has_current_rules, .. }: &Reducer,
-    set: &[Candidate],
-) -> bool {
+fn may_start(Reducer { settings, trust, .. }: &Reducer, set: &[Candidate]) -> bool {
     !confirm::applies_to(settings, set)
-        || confirm::holds(settings, set, *has_current_rules)
+        || confirm::holds(settings, set)
         || trust.as_ref().is_some_and(|trusts| trusts(&sorted(set.iter())))
 }
 
@@ -315,7 +312,7 @@ fn carry_on(index: usize, new: &New, olds: &[Old], out: &mut Reducer) -> GroupId
         let id = GroupId { born: out.slice, vehicle: text(bearer.vehicle) };
         let jumped = new.overlaps.iter().flat_map(|o| o.members).filter(|c| c.has_jumped).count();
         let places = new.overlaps.iter().flat_map(|o| o.members).filter_map(|c| c.place);
-        let coinciding = if out.has_current_rules { most_at_one(places) } else { 0 };
+        let coinciding = most_at_one(places);
         let suspect = Settings::is_suspect(size, jumped.max(coinciding));
         (id, GroupChange::Started { vehicles: vehicles(new.overlaps.iter()), from, suspect })
     };

@@ -35,12 +35,11 @@ pub fn needs_traces(settings: &Settings, members: &[Candidate]) -> bool {
 }
 
 /// Whether a chain of close traces joins enough of a set for a group.
-pub fn holds(settings: &Settings, set: &[Candidate], has_current_rules: bool) -> bool {
-    let is_close = if has_current_rules { Trace::is_close_to } else { Trace::is_close_on_the_map };
+pub fn holds(settings: &Settings, set: &[Candidate]) -> bool {
     let traces: Vec<Trace> = set.iter().filter_map(Candidate::trace).collect();
     let mut chains = Sets::new(traces.len());
     for (a, b) in (0..traces.len()).flat_map(|a| (0..a).map(move |b| (a, b))) {
-        if is_close(&traces[a], &traces[b], settings.radius_m) {
+        if traces[a].is_close_to(&traces[b], settings.radius_m) {
             chains.join(a as u32, b as u32);
         }
     }

@@ -101,8 +101,6 @@ pub struct Reducer {
     assignments: Vec<Vec<u8>>,
     /// Whether it has asked for a second round, which is still to come.
     is_waiting: bool,
-    /// As the first round's nominations say.
-    has_current_rules: bool,
     trust: Option<Trust>,
     /// Whether a group that loses members to silence is cut.
     makes_cuts: bool,
@@ -124,7 +122,6 @@ impl Reducer {
             warnings: Vec::new(),
             assignments,
             is_waiting: false,
-            has_current_rules: false,
             trust: None,
             makes_cuts: true,
         }
@@ -139,17 +136,11 @@ impl Reducer {
         Self { makes_cuts: false, ..self }
     }
 
-    /// Release 0.5.0 confirmed nothing.
-    pub fn by_old_rule(self) -> Self {
-        self.trusting(Some(Arc::new(|_| true)))
-    }
-
     /// Takes one nomination from each shard. Returns the events of the blocks that it could decide,
     /// in ID order, then any warnings, and a request for [`Wanted`]. Unless that is empty, it must be called once more,
     /// with what the shards recall.
     pub fn reduce(&mut self, nominations: &[Bytes]) -> Result<(Vec<Event>, Vec<u8>), Collision> {
         let (preamble, inputs) = wire::open(nominations.iter());
-        self.has_current_rules |= preamble.has_current_rules;
         let scope = preamble.scope();
         let (mut candidates, blocks) = Sieve::new(&inputs).gather_eventful(&self.settings, scope);
         let (mut entangled, mut request) = (Vec::new(), Vec::new());

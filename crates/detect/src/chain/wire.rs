@@ -191,15 +191,11 @@ pub struct Preamble {
     pub is_restless: bool,
     /// Whether its shard has members of a group that lingers, to send in the second round.
     pub has_more: bool,
-    /// Whether the slice is of cluster version 4 or later.
-    pub has_current_rules: bool,
 }
 
 impl Preamble {
     fn byte(self) -> u8 {
-        u8::from(self.is_restless)
-            | u8::from(self.has_more) << 1
-            | u8::from(self.has_current_rules) << 2
+        u8::from(self.is_restless) | u8::from(self.has_more) << 1
     }
 
     pub fn scope(self) -> Scope {
@@ -363,8 +359,8 @@ pub fn open<'a>(nominations: impl Iterator<Item = &'a Bytes>) -> (Preamble, Vec<
         candidates
     });
     let candidates = candidates.collect();
-    let [is_restless, has_more, has_current_rules] = [1, 2, 4].map(|bit| bits & bit != 0);
-    (Preamble { is_restless, has_more, has_current_rules }, candidates)
+    let [is_restless, has_more] = [1, 2].map(|bit| bits & bit != 0);
+    (Preamble { is_restless, has_more }, candidates)
 }
 
 #[inline(always)]

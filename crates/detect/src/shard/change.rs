@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use super::fixes::Rule;
+use crate::Edition;
 use crate::chain::{Course, Linger};
-use crate::track::Cleaning;
 
 /// What a shard must remember of its earlier settings.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -32,14 +32,14 @@ impl Shard {
         self.coming = coming.map(|it| (*it, key_of(it.from_slice))).collect();
     }
 
-    /// How the views are cleaned at the close of slice [`Self::next`].
-    pub fn cleaning(&self) -> Cleaning {
-        self.rule.cleaning
+    /// That of slice [`Self::next`].
+    pub fn edition(&self) -> Edition {
+        self.edition
     }
 
     /// Every copy must be told at the same entry, before any work on that slice.
-    pub fn set_cleaning(&mut self, cleaning: Cleaning) {
-        self.rule.cleaning = cleaning;
+    pub fn set_edition(&mut self, edition: Edition) {
+        self.edition = edition;
     }
 
     /// The settings, and since when they hold.
@@ -73,16 +73,15 @@ impl Shard {
         let radius_m_was = self.rule.strictest.radius_m;
         let radius_m_min = radius_m_was.min(settings.radius_m);
         self.legacy = Some(Legacy { from_slice: slice, unused: [0; 2], radius_m_min });
-        self.rule = rule(settings, self.legacy, self.cleaning());
+        self.rule = rule(settings, self.legacy);
         if radius_m_min < radius_m_was {
             self.fleet.test_smoothness(&self.rule);
         }
     }
 }
 
-pub fn rule(settings: Settings, legacy: Option<Legacy>, cleaning: Cleaning) -> Rule {
+pub fn rule(settings: Settings, legacy: Option<Legacy>) -> Rule {
     let mut rule = Rule::new(settings);
-    rule.cleaning = cleaning;
     rule.strictest.radius_m = legacy.map_or(settings.radius_m, |legacy| legacy.radius_m_min);
     rule
 }

@@ -26,7 +26,6 @@ pub struct Rule {
     pub settings: Settings,
     /// What tracks are tested for smoothness by. Its radius may be smaller.
     pub strictest: Settings,
-    pub cleaning: track::Cleaning,
     lead_bits: u32,
 }
 
@@ -34,7 +33,7 @@ impl Rule {
     pub fn new(settings: Settings) -> Self {
         let open_ms = settings.slice_ms + settings.lateness_ms + settings.ahead_ms_max;
         let lead_bits = (open_ms / settings.slice_ms).ilog2() + 1;
-        Self { settings, strictest: settings, cleaning: Default::default(), lead_bits }
+        Self { settings, strictest: settings, lead_bits }
     }
 
     /// The time that one vehicle's fixes can span: 3 days by default, and never below 34 minutes.
@@ -396,7 +395,7 @@ impl<'a> Fixes<'a> {
     }
 
     pub fn cleaned_view(&self, window: &Window) -> Vec<Fix> {
-        self.rule.cleaning.apply(&self.rule.settings, &self.view(window))
+        track::clean(&self.rule.settings, &self.view(window))
     }
 
     pub fn view(&self, window: &Window) -> Vec<Fix> {

@@ -137,6 +137,7 @@ impl Shard {
         let new = Self::new(*self.settings(), shard, 0, self.next);
         Self {
             rule: self.rule,
+            edition: self.edition,
             legacy: self.legacy,
             coming: self.coming.clone(),
             floor_ms: self.floor_ms,

@@ -34,9 +34,9 @@ use std::sync::Arc;
 
 use convoy_core::{Fix, Millis, Point, SHARDS_MAX, Settings, SettingsChange, Slice};
 
-use crate::Deferred;
 use crate::chain::{Banner, Linger};
 use crate::track::{Instants, Judgement};
+use crate::{Deferred, Edition};
 pub use backlog::Backlog;
 use fixes::{Rule, Window};
 use fleet::{Fleet, Slot};
@@ -59,6 +59,7 @@ fn allocated<T>(items: &Vec<T>) -> usize {
 #[derive(Clone)]
 pub struct Shard {
     rule: Rule,
+    edition: Edition,
     legacy: Option<change::Legacy>,
     /// Each with its key.
     coming: VecDeque<(SettingsChange, Option<u64>)>,
@@ -106,6 +107,7 @@ impl Shard {
         assert!(shard < SHARDS_MAX && shards <= SHARDS_MAX, "no shard {shard} of {shards}");
         let mut new = Self {
             rule: Rule::new(settings),
+            edition: Edition::default(),
             legacy: None,
             coming: VecDeque::new(),
             shard: shard as u32,

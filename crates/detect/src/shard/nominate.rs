@@ -15,7 +15,7 @@ use crate::chain::{
     Banner, Candidate, Labels, Linger, NO_LABELS, Nominations, Preamble, SAME_LABELS, Scope,
     Wanted, is_under_way, quiet_moving_max, reducer_of,
 };
-use crate::track::{Cleaning, Trace};
+use crate::track::Trace;
 use convoy_core::prefetch::prefetch;
 
 /// How many candidates ahead memory is fetched.
@@ -157,11 +157,7 @@ impl Shard {
         let unheard = self.newly_unheard(segments);
         let reserve = Reserve { marks, digests, jumps, unheard, slots: quiet };
         let has_more = !self.lingering.is_empty();
-        let preamble = Preamble {
-            is_restless: scope == Scope::Restless,
-            has_more,
-            has_current_rules: self.cleaning() == Cleaning::Excursions,
-        };
+        let preamble = Preamble { is_restless: scope == Scope::Restless, has_more };
         let mut nominations = Nominations::new(preamble, reducers, slots.len());
         let mut cuts = reader(self.cuts.by_slot());
         let mut names = Vec::new();
@@ -248,9 +244,7 @@ impl Shard {
             };
             if let Some(linger) = linger {
                 (candidate.old_label, candidate.lingers) = (linger.tag, true);
-                // Up to cluster version 3, being together again did not keep a group.
-                let is_former = self.cleaning() == Cleaning::LoneFixes;
-                candidate.cluster = if is_former { NO_LABEL } else { reserve.marks[slot].label() };
+                candidate.cluster = reserve.marks[slot].label();
             }
             each(slot, segment, candidate, banner.map(|banner| (banner, linger)));
         });

@@ -11,7 +11,7 @@ use super::fixes::Window;
 use super::fleet::Slot;
 use super::history::set_bits;
 use super::lanes::Lanes;
-use crate::track::{Cleaning, Judgement};
+use crate::track::Judgement;
 use convoy_core::prefetch::prefetch;
 
 /// How many vehicles ahead memory is fetched.
@@ -121,15 +121,6 @@ impl Shard {
             .map(|slice| self.segments_of(slice, Judgement::Second))
     }
 
-    /// The same segments, to be clustered by the rule of release 0.5.0. They cannot be revised.
-    pub fn by_old_rule(&self, found: &Segments) -> Segments {
-        let old = |(segment, &key): (&Segment, &u32)| {
-            crate::legacy::segment(self.settings(), found.slice, &self.view_of(key), segment)
-        };
-        let segments = found.segments.iter().zip(&found.keys).map(old).collect();
-        Segments { segments, keys: found.keys.clone(), seen: Default::default(), ..*found }
-    }
-
     pub(super) fn longest_window(&self) -> Window {
         Window { view_from_ms: self.views_from_ms(self.next), ..self.window() }
     }
@@ -141,10 +132,7 @@ impl Shard {
 
     #[inline(always)]
     fn finished(&self, segment: Segment) -> Segment {
-        match self.rule.cleaning {
-            Cleaning::LoneFixes => segment,
-            Cleaning::Excursions => segment.allowing_for_noise(self.rule.settings.radius_m),
-        }
+        segment.allowing_for_noise(self.rule.settings.radius_m)
     }
 
     fn segments_of(&self, slice: Slice, judgement: Judgement) -> Segments {

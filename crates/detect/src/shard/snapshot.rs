@@ -13,15 +13,14 @@ use super::fleet::{Fleet, Slot};
 use super::handover::Holding;
 use super::history::{History, Judgements, SavedFirsts, SavedHistory};
 use super::{SHARDS_MAX, Shard};
-use crate::Deferred;
 use crate::chain::{Banner, Linger};
-use crate::track::Cleaning;
+use crate::{Deferred, Edition};
 
 const SNAPSHOT_VERSION: u8 = 7;
 /// Release 0.6.1 wrote no [`Extension`].
 const SNAPSHOT_VERSION_NO_EXTENSION: u8 = 6;
-/// The same parts, of a shard whose next slice is cleaned by [`Cleaning::LoneFixes`], as are all before.
-const SNAPSHOT_VERSION_LONE_FIXES: u8 = 5;
+/// The same parts, of a shard at [`Edition::Third`], as are all before.
+const SNAPSHOT_VERSION_THIRD_EDITION: u8 = 5;
 /// Releases up to 0.5.0 wrote no jumps and no [`Holding`].
 const SNAPSHOT_VERSION_NO_JUMPS: u8 = 4;
 /// Releases up to 0.3.0 wrote no [`Addendum`].
@@ -65,18 +64,18 @@ struct Addendum {
 /// Follows a [`Snapshot`].
 #[derive(Serialize, Deserialize)]
 struct Extension {
-    cleaning: Cleaning,
+    edition: Edition,
     cuts: Cuts,
 }
 
 impl Extension {
     /// What a snapshot of an earlier version implies.
     fn implied_by(version: u8) -> Self {
-        let cleaning = match version {
-            SNAPSHOT_VERSION_NO_EXTENSION => Cleaning::Excursions,
-            _ => Cleaning::LoneFixes,
+        let edition = match version {
+            SNAPSHOT_VERSION_NO_EXTENSION => Edition::Fourth,
+            _ => Edition::Third,
         };
-        Self { cleaning, cuts: Cuts::default() }
+        Self { edition, cuts: Cuts::default() }
     }
 }
 
@@ -132,7 +131,7 @@ impl Shard {
             },
             self.jumped.clone(),
             self.holding.clone(),
-            Extension { cleaning: self.cleaning(), cuts: self.cuts.clone() },
+            Extension { edition: self.edition(), cuts: self.cuts.clone() },
         )
     }
 
@@ -143,7 +142,7 @@ impl Shard {
         let extended = |snapshot| (snapshot, Extension::implied_by(version));
         let saved = match version {
             SNAPSHOT_VERSION => postcard::from_bytes(bytes),
-            SNAPSHOT_VERSION_NO_EXTENSION | SNAPSHOT_VERSION_LONE_FIXES => {
+            SNAPSHOT_VERSION_NO_EXTENSION | SNAPSHOT_VERSION_THIRD_EDITION => {
                 postcard::from_bytes(bytes).map(extended)
             }
             SNAPSHOT_VERSION_NO_JUMPS => postcard::from_bytes(bytes)
@@ -160,7 +159,7 @@ impl Shard {
 
     fn restore((snapshot, extension): (Snapshot, Extension)) -> Option<Self> {
         let ((saved, finals, tail), (firsts, addendum), jumped, holding) = snapshot;
-        let Extension { cleaning, cuts } = extension;
+        let Extension { edition, cuts } = extension;
         let Head { settings, shard, shards, sealed, next, .. } = saved;
         settings.check().ok()?;
         let slices = -TIME_END_MS..TIME_END_MS / settings.slice_ms;
@@ -194,7 +193,8 @@ impl Shard {
             jumped,
             cuts,
             legacy,
-            rule: rule(settings, legacy, cleaning),
+            edition,
+            rule: rule(settings, legacy),
             holding: holding.unwrap_or_else(|| Holding::new(shard as usize, shards as usize)),
             ..Self::new(settings, shard as usize, shards as usize, next)
         })

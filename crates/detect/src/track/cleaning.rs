@@ -3,40 +3,21 @@
 use std::ops::Range;
 
 use convoy_core::{Fix, Settings};
-use serde::{Deserialize, Serialize};
 
 use super::{excess_m, is_leg, is_possible, off_line_m};
 
 /// The most fixes in an excursion.
 const EXCURSION_FIXES_MAX: usize = 10;
 
-/// The rule by which a slice's views are cleaned.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Cleaning {
-    /// That of cluster versions up to 3.
-    LoneFixes,
-    #[default]
-    Excursions,
-}
-
-impl Cleaning {
-    /// What is left of fixes in time order.
-    pub fn apply(self, settings: &Settings, view: &[Fix]) -> Vec<Fix> {
-        let mut fixes = view.to_vec();
-        if self == Self::Excursions {
-            // Inner ones go first, or a sound fix between one and the view's end would pass for another.
-            for at_an_end in [false, true] {
-                let Some(is_rough) = rough_steps(settings, &fixes) else { return fixes };
-                fixes = without_excursions(settings, &fixes, &is_rough, at_an_end);
-            }
-        }
-        without_lone_fixes(settings, &fixes)
-    }
-}
-
 /// Drops the excursions, then the spikes, and then the glitches, from fixes in time order.
 pub fn clean(settings: &Settings, view: &[Fix]) -> Vec<Fix> {
-    Cleaning::default().apply(settings, view)
+    let mut fixes = view.to_vec();
+    // Inner ones go first, or a sound fix between one and the view's end would pass for another.
+    for at_an_end in [false, true] {
+        let Some(is_rough) = rough_steps(settings, &fixes) else { return fixes };
+        fixes = without_excursions(settings, &fixes, &is_rough, at_an_end);
+    }
+    without_lone_fixes(settings, &fixes)
 }
 
 /// Whether the step to each fix is impossible, or has an excess at either end. `None` if none is.

@@ -13,7 +13,7 @@ mod trace;
 use convoy_core::geo::METRES_PER_E7;
 use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice};
 
-pub use cleaning::{Cleaning, clean};
+pub use cleaning::clean;
 pub use outlook::Outlook;
 pub(crate) use picks::{PICKS, Picks, base, pick_by};
 use picks::{RECKON_BASE_MS, pick};

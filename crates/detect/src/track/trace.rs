@@ -51,8 +51,7 @@ impl Trace {
         self.is_close_on_the_map(other, radius_m) && self.is_close_along_the_road(other, radius_m)
     }
 
-    /// The whole test of cluster versions up to 3.
-    pub fn is_close_on_the_map(&self, other: &Self, radius_m: f64) -> bool {
+    fn is_close_on_the_map(&self, other: &Self, radius_m: f64) -> bool {
         let (mut east_m, mut north_m, mut weights) = (0.0, 0.0, 0.0);
         for (weight, [east, north]) in self.offsets(other) {
             east_m += weight * east;

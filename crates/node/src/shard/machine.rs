@@ -19,7 +19,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use convoy_core::time::rfc3339;
 use convoy_core::{HashRange, Millis, Slice};
-use convoy_detect::track::Cleaning;
+use convoy_detect::Edition;
 use convoy_detect::{Backlog, PackedFixes, Segments, Shard};
 use convoy_formats::archive::{decode_tracks, split};
 use convoy_history::Kind;
@@ -398,7 +398,7 @@ impl ShardMachine {
 
     async fn advance(
         &self,
-        (next, cleaning): (Slice, Cleaning),
+        (next, edition): (Slice, Edition),
         keep_from_ms: Millis,
         ownership: Option<Ownership>,
         terms: Terms,
@@ -422,7 +422,7 @@ impl ShardMachine {
         let advance = move |state: &mut State| {
             let is_due = is_due || state.archive.late().wants_room();
             let settle = state.advance(next);
-            state.shard.set_cleaning(cleaning);
+            state.shard.set_edition(edition);
             if terms.drops_groups {
                 state.shard.forget_groups();
             }
@@ -502,9 +502,9 @@ impl Machine for ShardMachine {
             Command::Stage(_) => {}
             Command::OldAdvance { next, keep_from_ms }
             | Command::Advance { next, keep_from_ms, .. } => {
-                let cleaning = match command {
-                    Command::Advance { cleaning, .. } => cleaning,
-                    _ => Cleaning::LoneFixes,
+                let edition = match command {
+                    Command::Advance { edition, .. } => edition,
+                    _ => Edition::Third,
                 };
                 let (terms, episodes) = Terms::in_advance(&payload);
                 let held = |it: &State| it.shard.next() - Slice::from(it.staged.is_none());
@@ -516,7 +516,7 @@ impl Machine for ShardMachine {
                 let key_of = move |slice| keys.get(&slice).copied();
                 self.change(0, move |state| state.shard.schedule(&changes, key_of)).await;
                 applied.checkpoint =
-                    self.advance((next, cleaning), keep_from_ms, ownership, terms, episodes).await;
+                    self.advance((next, edition), keep_from_ms, ownership, terms, episodes).await;
             }
             Command::Handover(step) => {
                 let take = move |state: &mut State| {

@@ -21,8 +21,8 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use convoy_core::{FixBatch, Millis, Point, Slice, Vehicle, Verdict};
+use convoy_detect::Edition;
 use convoy_detect::PackedFixes;
-use convoy_detect::track::Cleaning;
 use convoy_replica::Replica;
 use convoy_routes::Trips;
 use parking_lot::Mutex;
@@ -95,7 +95,7 @@ pub enum Command {
     Seal(Slice),
     /// The payload is the slice's outcome.
     Stage(Slice),
-    /// What releases up to 0.6.0 logged for an `Advance` with [`Cleaning::LoneFixes`].
+    /// What releases up to 0.6.0 logged for an `Advance` with [`Edition::Third`].
     OldAdvance {
         next: Slice,
         keep_from_ms: Millis,
@@ -112,7 +112,7 @@ pub enum Command {
     Advance {
         next: Slice,
         keep_from_ms: Millis,
-        cleaning: Cleaning,
+        edition: Edition,
     },
     /// The payload is a [`sleepers::Recalled`].
     RecallSleepers,

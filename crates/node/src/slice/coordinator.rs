@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::{Millis, RouteInput, ShardMap, Slice};
-use convoy_detect::track::Cleaning;
+use convoy_detect::Edition;
 use convoy_net::Address;
 use convoy_replica::ReplicaState;
 use convoy_routes::OpenEpisodes;
-use convoy_service::{Charter, FOURTH_VERSION, SliceStatus};
+use convoy_service::{Charter, FIFTH_VERSION, SliceStatus};
 use futures::FutureExt;
 use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
@@ -401,15 +401,15 @@ impl Coordinator<'_> {
             true => self.open_episodes(next, maps.current.clone()).await,
             false => Vec::new(),
         };
-        let is_old = charter.as_ref().is_some_and(|it| it.version_at(next) < FOURTH_VERSION);
-        let cleaning = if is_old { Cleaning::LoneFixes } else { Cleaning::Excursions };
+        let is_old = charter.as_ref().is_some_and(|it| it.version_at(next) < FIFTH_VERSION);
+        let edition = if is_old { Edition::Fourth } else { Edition::Fifth };
         let advance = |shard: usize| {
             let has_ranges = !maps.current.ranges_of(shard).ranges().is_empty();
             let terms =
                 continuity.terms(next, has_ranges.then(|| continuity.detected.min(next - 1)));
             let ownership = Some(Ownership::of(maps, shard, next));
             let payload = encode(&(&changes, change_keys, ownership, terms, episodes.get(shard)));
-            let command = shard::Command::Advance { next, keep_from_ms, cleaning };
+            let command = shard::Command::Advance { next, keep_from_ms, edition };
             let call = Propose { shard, command };
             let node = node.shared();
             async move {

@@ -8,7 +8,7 @@ use convoy_core::Slice;
 use convoy_detect::cells::Routing;
 use convoy_detect::chain::{Reducer, Wanted};
 use convoy_detect::{Draft, Segments, cells};
-use convoy_service::{FIFTH_VERSION, THIRD_VERSION};
+use convoy_service::FIFTH_VERSION;
 use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep};
 
@@ -32,16 +32,6 @@ pub struct Step<'a> {
     pub layout: Arc<Layout>,
     /// Its shards or parts.
     pub indices: Vec<usize>,
-}
-
-/// A shard's segments as they are scattered.
-fn to_scatter(state: &State, slice: Slice, layout: &Layout) -> Result<Arc<Segments>> {
-    let found = segments(state, slice)?;
-    Ok(if layout.version < THIRD_VERSION {
-        Arc::new(state.shard.by_old_rule(&found))
-    } else {
-        found
-    })
 }
 
 impl Step<'_> {
@@ -141,7 +131,7 @@ impl Step<'_> {
         let (run, layout, copy) = (self.run, self.layout.clone(), self.node.shards.copy(shard)?);
         rehearsal::until_begun(&copy, run).await?;
         let scatter = move |state: &State| {
-            let sent = to_scatter(state, run.slice, &layout)?;
+            let sent = segments(state, run.slice)?;
             let scattered = cells::scatter(&layout.plan, sent.segments(), sent.keys());
             Result::Ok((scattered, (state.shard.sealed() < run.slice).then_some(sent)))
         };
@@ -170,7 +160,7 @@ impl Step<'_> {
         rehearsal::until_sealed(self.node, shard, copy, run).await?;
         tracing::debug!(run.slice, run.number, "sealed");
         let amend = move |state: &State| {
-            let sealed = to_scatter(state, run.slice, &layout)?;
+            let sealed = segments(state, run.slice)?;
             let [sent, wanted] = [&sent, &sealed].map(|of| (of.segments(), of.keys()));
             Ok(cells::amend(&layout.plan, &routing, sent, wanted))
         };
@@ -250,9 +240,6 @@ impl Step<'_> {
     async fn reduce(&self, part: usize) -> Result<(Done, Bytes)> {
         let (settings, map) = (self.layout.rule.settings, self.layout.map.clone());
         let mut reducer = Reducer::under(settings, self.run.slice, map);
-        if self.layout.version < THIRD_VERSION {
-            reducer = reducer.by_old_rule();
-        }
         if self.layout.version < FIFTH_VERSION {
             reducer = reducer.without_cuts();
         }

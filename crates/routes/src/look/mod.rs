@@ -107,11 +107,6 @@ impl<'a> Scene<'a> {
         }
     }
 
-    /// Whether the slice is of a cluster version up to 3, whose rules a replay must keep to.
-    fn has_former_rules(&self) -> bool {
-        self.fleet.cleaning() == track::Cleaning::LoneFixes
-    }
-
     fn view(&self, at: usize) -> Vec<Fix> {
         self.read(self.fleet.view(at))
     }
@@ -136,7 +131,7 @@ impl<'a> Scene<'a> {
 
     /// A new vehicle is parked where its track begins.
     pub fn first_state(&self, at: usize, point: Point) -> State {
-        let fixes = self.fleet.cleaning().apply(self.settings, &self.view(at));
+        let fixes = track::clean(self.settings, &self.view(at));
         let leg = fixes.windows(2).find(|two| track::is_leg(self.settings, &two[0], &two[1]));
         State::parked_at(leg.map_or(point, |two| two[0].point))
     }

@@ -188,7 +188,7 @@ impl Look<'_> {
         {
             if !self.has_really_moved(step) {
                 self.state.run = Run::default();
-            } else if is_slow || self.scene.has_former_rules() || self.really_hurries(step, usual) {
+            } else if is_slow || self.really_hurries(step, usual) {
                 self.vote_report(step.stretches[1], trouble);
                 self.raise_pace(is_slow, usual.trips);
             }

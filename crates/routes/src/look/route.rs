@@ -199,7 +199,7 @@ impl<'a> Look<'a> {
         if self.has_company() && !scene.model.is_street(step.to, step.headings[1]) {
             let since_ms = scene.now_ms - i64::from(scene.look_s) * 1_000;
             // A slow tracker's only leg in view may end after the slice.
-            let has_leg = self.fixes_so_far().len() > 1 || scene.has_former_rules();
+            let has_leg = self.fixes_so_far().len() > 1;
             let fixes = if has_leg { self.fixes_so_far() } else { self.fixes() };
             let track = track_since(fixes, since_ms, LEG_M / 2.0);
             let is_off = |leg: &&[Point]| {
@@ -245,15 +245,11 @@ impl<'a> Look<'a> {
 
     pub(super) fn fork(&self) -> (Point, u8) {
         let (point, headings) = self.state.fork();
-        (self.placed(point), headings)
+        (onto_the_map(point), headings)
     }
 
     pub(super) fn passed(&self) -> [Point; 2] {
-        self.state.passed().map(|point| self.placed(point))
-    }
-
-    fn placed(&self, point: Point) -> Point {
-        if self.scene.has_former_rules() { point } else { onto_the_map(point) }
+        self.state.passed().map(onto_the_map)
     }
 
     fn way(&self) -> Way {
@@ -294,7 +290,6 @@ impl<'a> Look<'a> {
         let (track, fork) = (self.suspect_track(), self.fork().0);
         // A slow or late tracker never has more in view, so the fork stands in for a third.
         if let ([first, _], &[from, to]) = (self.fixes(), &track[..])
-            && !self.scene.has_former_rules()
             && !self.is_in_yard(from)
         {
             let way = [fork, from, to];
@@ -320,8 +315,7 @@ impl<'a> Look<'a> {
             };
             (0..track.len()).filter(is_off).count() >= 2
         };
-        self.state.uncharted_m >= UNCHARTED_M[1]
-            && (self.scene.has_former_rules() || self.sparse_leg().is_none() && is_seen_twice())
+        self.state.uncharted_m >= UNCHARTED_M[1] && self.sparse_leg().is_none() && is_seen_twice()
     }
 
     /// Sparse trails cut corners, and a sparse leg gives no street's heading. So such a tracker's fix
@@ -343,10 +337,9 @@ impl<'a> Look<'a> {
         // A vehicle that stands at its fork has gone nowhere, though a yard is on no street.
         let fork = self.fork().0;
         let has_left = |from: Point, to: Point| {
-            self.scene.has_former_rules()
-                || from.distance_m(fork) >= JITTER_M
-                    && to.distance_m(fork) >= LEG_M
-                    && !self.is_in_yard(to)
+            from.distance_m(fork) >= JITTER_M
+                && to.distance_m(fork) >= LEG_M
+                && !self.is_in_yard(to)
         };
         let least_from = |from: usize| {
             let is_far = |&to: &usize| track[from].distance_m(track[to]) >= OFF_M;

@@ -87,7 +87,7 @@ impl Scene<'_> {
         if smooth_len == Some(view.len()) {
             return if keeps_returning(&view) { Vec::new() } else { view };
         }
-        let fixes = self.fleet.cleaning().apply(self.settings, &view);
+        let fixes = track::clean(self.settings, &view);
         let jumps =
             fixes.windows(2).any(|two| !track::is_possible(self.settings, &two[0], &two[1]));
         if jumps || keeps_returning(&view) { Vec::new() } else { fixes }
@@ -163,9 +163,6 @@ impl Look<'_> {
 
     /// The leg that its position lies on or is reckoned from, if its tracker is slower than the looks.
     pub(super) fn sparse_leg(&self) -> Option<[Fix; 2]> {
-        if self.scene.has_former_rules() {
-            return None;
-        }
         let (fixes, to) = (self.fixes(), self.fixes_so_far().len().max(1));
         let is_sparse = fixes.windows(2).all(|two| two[1].time_ms - two[0].time_ms >= SPARSE_MS);
         fixes[..fixes.len().min(to + 1)].last_chunk().copied().filter(|_| is_sparse)

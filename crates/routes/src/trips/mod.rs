@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 
 use bytemuck::{Pod, Zeroable};
 use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice, Vehicle};
-use convoy_detect::track::Cleaning;
+use convoy_detect::Edition;
 use convoy_detect::{Segments, Shard};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -52,8 +52,8 @@ pub trait Fleet {
     fn is_straggler(&self, _at: usize) -> bool {
         false
     }
-    fn cleaning(&self) -> Cleaning {
-        Cleaning::default()
+    fn edition(&self) -> Edition {
+        Edition::default()
     }
     /// A hint that these vehicles' views are about to be read.
     fn expect_views(&self, _ats: impl Iterator<Item = usize> + Clone)
@@ -72,9 +72,10 @@ pub struct ShardFleet<'a> {
 
 impl<'a> ShardFleet<'a> {
     pub fn new(shard: &'a Shard, segments: &'a Segments) -> Self {
-        let (segments, stragglers) = match shard.cleaning() {
-            Cleaning::Excursions if shard.settings().routes => shard.with_stragglers(segments),
-            _ => (Cow::Borrowed(segments), Vec::new()),
+        let (segments, stragglers) = if shard.settings().routes {
+            shard.with_stragglers(segments)
+        } else {
+            (Cow::Borrowed(segments), Vec::new())
         };
         Self { shard, segments, stragglers }
     }
@@ -110,8 +111,8 @@ impl Fleet for ShardFleet<'_> {
         self.shard.smooth_view_of(self.keys()[at]).filter(|_| !self.is_straggler(at))
     }
 
-    fn cleaning(&self) -> Cleaning {
-        self.shard.cleaning()
+    fn edition(&self) -> Edition {
+        self.shard.edition()
     }
 
     fn expect_views(&self, ats: impl Iterator<Item = usize> + Clone) {
