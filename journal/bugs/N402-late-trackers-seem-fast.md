@@ -1,6 +1,6 @@
 # N402: honest trucks with slow and late trackers are `fast` in towns
 
-State: partly fixed
+State: fixed. See [timing between fixes](../pace-between-fixes.md).
 
 **Found by** a developer (a model), from a lead.
 

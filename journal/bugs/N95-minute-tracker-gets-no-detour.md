@@ -1,6 +1,6 @@
 # N95: a slow or late tracker gets no detour or halt
 
-State: partly fixed
+State: fixed. See [timing between fixes](../pace-between-fixes.md#holding-20-s-under-any-settings).
 
 **Found by** an independent tester (a model), on 0.6.0.
 

@@ -179,7 +179,8 @@ impl Reference {
 
     /// The earliest `received` time of a fix that can affect slice `first`, other than through a cut.
     pub fn warm_up_from_ms(settings: &Settings, first: Slice) -> Millis {
-        settings.start_of(shortest_warm_up_from(settings, first))
+        let earliest = shortest_warm_up_from(settings, first);
+        settings.start_of(earliest.min(first - settings.straggler_slices()))
             - settings.look_back_ms
             - settings.ahead_ms_max
     }
@@ -206,7 +207,7 @@ impl Reference {
         let warm_up = warm_up_from(&self.settings.longest(&self.changes), self.first);
         if through + 1 < self.next && self.waiting.is_empty() {
             // However long the run before the warm-up is, its fixes are not kept.
-            self.fleet.forget_before(&self.settings, through + 1);
+            self.fleet.forget_before(&self.settings, self.stragglers_seen_from(through + 1));
         }
         while self.next <= through {
             let (next, rule) = (self.next, self.settings.at(&self.changes, self.next));
@@ -214,7 +215,7 @@ impl Reference {
             self.empty_slices = if self.fleet.is_empty() { self.empty_slices + 1 } else { 0 };
             // Warnings and traces read the views of the slices that are waiting.
             let earliest = self.waiting.first().map_or(next, |(slice, ..)| *slice);
-            self.fleet.forget_before(settings, self.earliest_seen_at(earliest));
+            self.fleet.forget_before(settings, self.stragglers_seen_from(earliest));
             let segments = self.fleet.segments(settings, next, next);
             let judgements = segments.len() * (1 + usize::from(lag > 0));
             let again = rule.rejudged_at(next).filter(|_| next >= warm_up);
@@ -240,7 +241,7 @@ impl Reference {
         waiting: &[Waiting],
     ) -> (Vec<Vec<TripEvent>>, Vec<Option<Snapshots>>) {
         let warm_up = warm_up_from(&self.settings.longest(&self.changes), self.first);
-        let earliest = Vec::from_iter(waiting.iter().map(|it| self.earliest_seen_at(it.0)));
+        let earliest = Vec::from_iter(waiting.iter().map(|it| self.stragglers_seen_from(it.0)));
         let score = |((slice, segments, _), from): (&Waiting, Slice)| {
             if !self.settings.routes || *slice < self.trips_from {
                 return Vec::new();
@@ -261,10 +262,15 @@ impl Reference {
         )
     }
 
-    /// The earliest slice whose view is taken at a slice's close.
+    /// The earliest slice whose view is taken for groups at a slice's close.
     fn earliest_seen_at(&self, slice: Slice) -> Slice {
         let rule = self.settings.at(&self.changes, slice);
         (slice - rule.settings.rejudge_lag() as Slice).max(rule.from_slice)
+    }
+
+    /// The slice from whose view on routes look at a vehicle that has no segment. None is taken from earlier.
+    fn stragglers_seen_from(&self, slice: Slice) -> Slice {
+        self.earliest_seen_at(slice).min(slice - self.settings.straggler_slices())
     }
 
     /// The sets that are groups in a slice without being asked. A warm-up cannot tell what was confirmed

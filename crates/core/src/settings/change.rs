@@ -55,7 +55,8 @@ impl Settings {
     /// How far before a slice's start a view that is taken at its close can reach, under any of these.
     pub fn longest_look_back_ms(&self, changes: &[SettingsChange]) -> i64 {
         let lags = changes.iter().map(|it| it.settings.rejudge_lag());
-        self.look_back_ms + lags.fold(self.rejudge_lag(), usize::max) as i64 * self.slice_ms
+        let lag = lags.fold(self.rejudge_lag(), usize::max) as Slice;
+        self.look_back_ms + lag.max(self.straggler_slices()) * self.slice_ms
     }
 
     /// The same settings with some of the [`CHANGEABLE`] ones replaced.

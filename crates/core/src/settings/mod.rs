@@ -18,6 +18,8 @@ pub const WARNING_SLICES_MAX: usize = 6;
 /// The most vehicles in one warning, whatever a crowd is. Each is tested against every other.
 const WARNING_SIZE_MAX: u32 = 200;
 
+const STRAGGLER_MS: Millis = 20_000;
+
 /// The detection settings.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
@@ -164,6 +166,12 @@ impl Settings {
     pub fn rejudge_lag(&self) -> usize {
         let slices = self.rejudge_slices as usize;
         if slices + 3 <= self.duration_slices() { slices } else { 0 }
+    }
+
+    /// By how many slices at least the view of a vehicle without a segment reaches further back, for routes.
+    /// A tracker that reports every minute and is 45 s late needs 20 s more.
+    pub fn straggler_slices(&self) -> Slice {
+        (STRAGGLER_MS + self.slice_ms - 1) / self.slice_ms
     }
 
     /// How many slices ahead warnings look, or 0 if there are none. The slices that they do not look

@@ -54,6 +54,16 @@ impl Shard {
         self.view_from_ms(earlier.max(self.latest_change().from_slice))
     }
 
+    /// Where a straggler's view starts. No view that is taken at that slice's close starts earlier.
+    pub(super) fn stragglers_from_ms(&self, slice: Slice) -> Millis {
+        // What a shard forgets decides its slots, which the entries of its log name.
+        if self.edition < Edition::Fifth {
+            return self.views_from_ms(slice);
+        }
+        let earlier = slice - self.settings().straggler_slices();
+        self.views_from_ms(slice).min(self.view_from_ms(earlier))
+    }
+
     /// Whether slice `next` is the first under new settings.
     pub(super) fn is_changing(&self) -> bool {
         self.latest_change().from_slice == self.next

@@ -123,7 +123,7 @@ impl Shard {
         slot: usize,
         segment: Option<&Segment>,
     ) -> Option<Fellow<'_>> {
-        let view = self.fleet.fixes(slot as Slot, &self.rule).cleaned_view(&self.longest_window());
+        let view = self.fleet.fixes(slot as Slot, &self.rule).cleaned_view(&self.earlier_window());
         let share = Share {
             place: place_at_start(self.settings(), self.next, &view)?,
             moving: self.history.moving(&self.history.pasts[slot], reserve.marks[slot]),

@@ -115,7 +115,7 @@ impl Shard {
             holding: Holding::new(shard, shards),
             sealed: first - 1,
             next: first,
-            floor_ms: 0,
+            floor_ms: Millis::MIN,
             fleet: Fleet::default(),
             pending: Default::default(),
             receipts: Default::default(),
@@ -192,7 +192,7 @@ impl Shard {
             return self.next;
         }
         let mut arrivals = self.arrivals.iter().map(|(&from, &last)| (from.max(self.next), last));
-        let seen = arrivals.find(|&(slice, latest_ms)| latest_ms >= self.views_from_ms(slice));
+        let seen = arrivals.find(|&(slice, latest_ms)| latest_ms >= self.stragglers_from_ms(slice));
         seen.map_or(self.sealed + 1, |(slice, _)| slice.min(self.sealed + 1))
     }
 
@@ -257,7 +257,8 @@ impl Shard {
 
     /// Makes a slice the next, and forgets what neither it nor a repeat can need.
     fn move_to(&mut self, next: Slice) {
-        let floor_ms = self.views_from_ms(next).min(self.repeats_from_ms());
+        // Nothing comes back that an earlier edition has forgotten.
+        let floor_ms = self.stragglers_from_ms(next).min(self.repeats_from_ms()).max(self.floor_ms);
         self.next = next;
         self.set_floor(floor_ms);
         let history = &*self.history;

@@ -216,7 +216,7 @@ impl Shard {
     /// A vehicle's [`Trace`] as it is sent.
     #[cold]
     fn trace(&self, slot: Slot) -> Option<Vec<u8>> {
-        let view = self.fleet.fixes(slot, &self.rule).cleaned_view(&self.longest_window());
+        let view = self.fleet.fixes(slot, &self.rule).cleaned_view(&self.earlier_window());
         let trace = Trace::new(self.settings(), self.next, &view)?;
         Some(postcard::to_stdvec(&trace).expect("a trace is plain data"))
     }

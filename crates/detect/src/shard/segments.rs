@@ -83,13 +83,13 @@ impl Shard {
 
     /// Its view from as far back as any that is taken at that slice's close, uncleaned.
     pub fn longest_view_of(&self, key: u32) -> Vec<Fix> {
-        self.fleet.fixes(key / self.shards, &self.rule).view(&self.longest_window())
+        self.fleet.fixes(key / self.shards, &self.rule).view(&self.stragglers_window())
     }
 
     /// Adds the *stragglers* to up-to-date segments, and gives their keys. Those have a segment only by
     /// their longest view, since their latest leg began so long ago.
     pub fn with_stragglers<'a>(&self, found: &'a Segments) -> (Cow<'a, Segments>, Vec<u32>) {
-        let (window, mut edits, mut at) = (self.longest_window(), Vec::new(), 0);
+        let (window, mut edits, mut at) = (self.stragglers_window(), Vec::new(), 0);
         for slot in 0..self.fleet.records.len() as Slot {
             if found.keys.get(at) == Some(&self.key_of(slot)) {
                 at += 1;
@@ -121,7 +121,13 @@ impl Shard {
             .map(|slice| self.segments_of(slice, Judgement::Second))
     }
 
-    pub(super) fn longest_window(&self) -> Window {
+    fn stragglers_window(&self) -> Window {
+        let view_from_ms = self.stragglers_from_ms(self.next).max(self.floor_ms);
+        Window { view_from_ms, ..self.window() }
+    }
+
+    /// That of the slice, from where the view of its second judgement starts.
+    pub(super) fn earlier_window(&self) -> Window {
         Window { view_from_ms: self.views_from_ms(self.next), ..self.window() }
     }
 

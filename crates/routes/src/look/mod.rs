@@ -17,7 +17,7 @@ mod tracker;
 use std::cell::{Cell, OnceCell};
 
 use convoy_core::{Fix, Millis, Point, Settings, Slice};
-use convoy_detect::track;
+use convoy_detect::{Edition, track};
 
 use self::alert::Ending;
 pub(crate) use self::alert::UNOBSERVED;
@@ -107,6 +107,11 @@ impl<'a> Scene<'a> {
         }
     }
 
+    /// Not yet in a slice of cluster version 4, which may have been published before an upgrade.
+    fn times_between_fixes(&self) -> bool {
+        self.fleet.edition() >= Edition::Fifth
+    }
+
     fn view(&self, at: usize) -> Vec<Fix> {
         self.read(self.fleet.view(at))
     }
@@ -145,6 +150,8 @@ pub(crate) struct Look<'a> {
     seen: Option<(usize, Point)>,
     /// Whether it has a segment that is not to be believed.
     is_doubted: bool,
+    /// Whether its segment ends more than a few seconds from a fix.
+    is_vague: bool,
     destination: Option<Point>,
     fixes: OnceCell<Vec<Fix>>,
     /// Its open alerts, once this look has changed them.
@@ -187,6 +194,7 @@ impl<'a> Look<'a> {
             state: state.upgraded(scene.model),
             seen,
             is_doubted: false,
+            is_vague: sighted.is_some_and(|(_, sighting)| sighting.is_vague),
             destination,
             fixes,
             episodes: None,
@@ -286,9 +294,7 @@ impl<'a> Look<'a> {
             // It may have stood at a usual stop while it was out of sight.
             let was_hidden = missed_s > PAUSE_S;
             let usual = self.follow(&step, was_hidden);
-            let is_untimed = usual.is_none() && still_s == 0;
-            let by_leg = is_untimed.then(|| self.along_sparse_leg(&step)).flatten();
-            let (step, usual) = by_leg.map_or((step, usual), |(step, usual)| (step, Some(usual)));
+            let (step, usual) = if still_s == 0 { self.timed(step, usual) } else { (step, usual) };
             self.keep_pace(&step, usual.filter(|_| !was_hidden));
         }
         self.teach_piece();

@@ -8,6 +8,7 @@
 use convoy_core::Fix;
 
 use super::alert::Ending;
+use super::tracker::SPARSE_MS;
 use super::{Look, MOVE_M, Move};
 use crate::conditions::tide::{self, LATE_FACTOR};
 use crate::conditions::{Stretch, Trouble, Votes};
@@ -32,6 +33,8 @@ const WITNESS_DEVIATIONS: f32 = 1.5;
 const TIDE_MARGIN: f32 = 1.15;
 /// A move is credited with at most this multiple of its time, as where others often wait.
 const CREDIT_MAX: f32 = 2.5;
+/// The usual time between two fixes is looked up at the ends of so many parts of their way.
+const LEG_PARTS: u8 = 5;
 /// Less of a gain over a view's fixes may be noise.
 const CREEP_M_MIN: f64 = 25.0;
 
@@ -98,12 +101,64 @@ impl Look<'_> {
         }
     }
 
-    /// A sparse tracker's positions cut or overshoot corners, and so are often on no street that has a time.
-    /// Such a move is timed as a share of its leg, by the quicker of the streets at the two fixes.
-    pub(super) fn along_sparse_leg(&self, step: &Move) -> Option<(Move, Usual)> {
-        if !self.has_company() || self.state.has(flag::ROUTE_ALERT) {
-            return None;
+    /// A move as it is timed, given the usual time where it ends.
+    ///
+    /// A reckoned position overshoots each corner, and the next look brings it back, which looks like speed.
+    /// A sparse tracker's positions also cut corners, and so are often on no street that has a time.
+    pub(super) fn timed(&self, step: Move, usual: Option<Usual>) -> (Move, Option<Usual>) {
+        // Most vehicles are near a fix and on a timed street, and need not be asked for their fixes.
+        let is_doubtful = usual.is_none() || self.is_vague && self.scene.times_between_fixes();
+        if !is_doubtful || !self.has_company() || self.state.has(flag::ROUTE_ALERT) {
+            return (step, usual);
         }
+        let by_fixes = if !self.scene.times_between_fixes() {
+            self.along_sparse_leg(&step)
+        } else if self.is_vague && self.is_reckoned() || self.sparse_leg().is_some() {
+            self.between_fixes(&step)
+        } else {
+            return (step, usual);
+        };
+        match by_fixes {
+            Some((step, usual)) => (step, Some(usual)),
+            None => (step, None),
+        }
+    }
+
+    fn is_reckoned(&self) -> bool {
+        self.fixes_so_far().len() == self.fixes().len()
+    }
+
+    /// A move at the speed between its latest fixes, with the mean of the usual times along their way.
+    fn between_fixes(&self, step: &Move) -> Option<(Move, Usual)> {
+        let (scene, fixes) = (self.scene, self.fixes());
+        let (to, earlier) = fixes[..fixes.len().min(self.fixes_so_far().len() + 1)].split_last()?;
+        let since_ms = to.time_ms - 1_000 * i64::from(step.span_s);
+        let from = earlier.iter().min_by_key(|fix| (fix.time_ms - since_ms).abs())?;
+        let mps = mean_mps(&[*from, *to]) as f32;
+        let length_m = Some(mps * f32::from(step.span_s)).filter(|&it| it >= MOVE_M)?;
+        let offset = plane::spot(from.point, to.point);
+        let usual_at = |part: u8| {
+            let point =
+                plane::towards(from.point, to.point, f32::from(part) / f32::from(LEG_PARTS));
+            let own = scene.model.usual_for(point, offset, scene.now_ms, STRETCH_M / mps);
+            // A sparse leg does not show the heading of the street that it ends on.
+            if part == LEG_PARTS && to.time_ms - from.time_ms >= SPARSE_MS {
+                return own.or_else(|| scene.model.usual(point, headings(offset)));
+            }
+            own
+        };
+        let known = Vec::from_iter((1..=LEG_PARTS).filter_map(usual_at));
+        let mean = |of: fn(&Usual) -> f32| known.iter().map(of).sum::<f32>() / known.len() as f32;
+        let usual = Usual {
+            trips: known.iter().map(|it| it.trips).min()?,
+            mean_s: mean(|it| it.mean_s),
+            variance_s2: mean(|it| it.variance_s2),
+        };
+        Some((Move { length_m, ..*step }, usual))
+    }
+
+    /// What cluster version 4 did with a sparse tracker's move that ends on no timed street.
+    fn along_sparse_leg(&self, step: &Move) -> Option<(Move, Usual)> {
         let leg = self.sparse_leg()?;
         let (scene, offset) = (self.scene, plane::spot(leg[0].point, leg[1].point));
         let mps = mean_mps(&leg) as f32;
@@ -218,11 +273,14 @@ impl Look<'_> {
             }
             _ => (0..fixes.len()).all(holds_without),
         };
-        // Reckoning overshoots each corner and then comes back, which looks like speed in a run of any length.
-        let is_reckoned = self.fixes_so_far().len() == fixes.len();
+        // A sparse tracker's move that ends near a fix has begun at a reckoned position.
+        let may_overshoot = match self.scene.times_between_fixes() {
+            true => !self.is_vague && self.sparse_leg().is_some(),
+            false => self.is_reckoned(),
+        };
         let common_mps = f64::from(DRIVER_FACTOR * step.length_m / usual_s);
         f32::from(step.span_s) * DRIVER_FACTOR < usual_s
-            && (!is_reckoned || mean_mps(fixes) >= common_mps)
+            && (!may_overshoot || mean_mps(fixes) >= common_mps)
             && (i64::from(took_s) > spoiled_s || is_shown)
     }
 

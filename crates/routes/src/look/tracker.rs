@@ -26,7 +26,7 @@ const CREEP_MPS: f64 = 5.0;
 /// A longer leg than this can hide a vehicle's braking.
 const BRAKING_LEG_MS: Millis = 20_000;
 /// Fixes this far apart leave some looks without a new one.
-const SPARSE_MS: Millis = 36_000;
+pub(super) const SPARSE_MS: Millis = 36_000;
 /// A fix this near the line between its neighbours has been smoothed.
 const SMOOTH_M: f32 = 0.3;
 
@@ -35,7 +35,7 @@ const SMOOTH_M: f32 = 0.3;
 pub(crate) struct Sighting {
     pub point: Point,
     /// Whether it is reckoned, or for another reason as uncertain as can be.
-    is_vague: bool,
+    pub is_vague: bool,
     /// Whether the segment's ends are the same to the bit, and whether they are near each other.
     is_frozen: bool,
     pub is_short: bool,

@@ -105,15 +105,9 @@ fn unjudged_phases(rejudge_slices: u32) -> Vec<i32> {
 
 #[test]
 fn a_tracker_at_60_s_that_is_45_s_late_is_judged_in_any_phase() {
-    assert_eq!(unjudged_phases(2), [0; 0]);
-}
-
-#[test]
-#[should_panic(expected = "N95")]
-fn open_n95_such_a_tracker_is_judged_though_no_slice_is_judged_again() {
-    let phases = unjudged_phases(0);
-    assert!(phases.len() < 6, "the story raises nothing at all");
-    assert!(phases.is_empty(), "N95: no alert in the phases {phases:?}");
+    for rejudge_slices in [0, 1, 2] {
+        assert_eq!(unjudged_phases(rejudge_slices), [0; 0], "rejudge_slices is {rejudge_slices}");
+    }
 }
 
 /// A way with a corner about every minute.
@@ -172,10 +166,9 @@ fn a_theft_in_a_town_is_reported_with_a_sparse_tracker() {
 }
 
 /// How many of 40 honest trucks are `fast` on a way through a town, whose corners may have lights.
-/// Their trackers report every 30 s.
-fn false_speeders(seed: u64, delay_ms: i64) -> usize {
+fn false_speeders(seed: u64, interval_s: f64, delay_ms: i64) -> usize {
     let (mut world, mut rng, mut spot) = (World::new(), StdRng::seed_from_u64(seed), [0.0; 2]);
-    (world.interval_s, world.delay_ms) = (30.0, delay_ms);
+    (world.interval_s, world.delay_ms) = (interval_s, delay_ms);
     let corners = Vec::from_iter((0..12).map(|leg| {
         let side = if leg % 2 == 1 && rng.random() { -1.0 } else { 1.0 };
         spot[leg % 2] += side * rng.random_range(300.0..1_300.0);
@@ -198,16 +191,8 @@ fn false_speeders(seed: u64, delay_ms: i64) -> usize {
 }
 
 #[test]
-fn reckoning_round_corners_seldom_makes_a_late_tracker_fast() {
-    let count: usize = (0..16).map(|seed| false_speeders(seed, 45_000)).sum();
-    assert!(count <= 16, "{count} of 640");
-}
-
-#[test]
-#[should_panic(expected = "N402")]
-fn open_n402_lateness_makes_no_honest_truck_fast() {
+fn lateness_makes_no_honest_truck_fast() {
     for seed in 0..16 {
-        assert_eq!(false_speeders(seed, 0), 0);
-        assert_eq!(false_speeders(seed, 45_000), 0, "N402: seed {seed}");
+        assert_eq!([0, 45_000].map(|it| false_speeders(seed, 30.0, it)), [0; 2], "seed {seed}");
     }
 }
