@@ -14,6 +14,7 @@ found it, its cause, the fix and what that cost.
 | [slow-trackers](slow-trackers.md) | Mean positions, which find convoys whatever their trackers' rates; suspect groups. |
 | [judging-again](judging-again.md) | Judging a slice a second time, lingering groups and early warnings. |
 | [unheard-is-not-gone](unheard-is-not-gone.md) | Holding back the pieces into which silence cuts a crowd. |
+| [rates-on-one-page](rates-on-one-page.md) | Holding every rule to its stated error rates. |
 | [changing-settings](changing-settings.md) | Changing the detection settings of a running cluster. |
 | [vehicle-state](vehicle-state.md) | How a shard holds each vehicle's recent fixes. Extended by packed-entries. |
 | [storing-in-bulk](storing-in-bulk.md) | Judging a fix from a short summary, storing in bulk, and checkpoints of trips as outcomes. |
@@ -39,6 +40,7 @@ found it, its cause, the fix and what that cost.
 | [route-shared-trouble](route-shared-trouble.md) | Recognising rush hours and closures on quiet roads. |
 | [route-stuck-trackers](route-stuck-trackers.md) | Telling stuck coordinates from real halts. |
 | [route-scoring-in-the-cluster](route-scoring-in-the-cluster.md) | Sharing one model between shards, with the same events after a failover. |
+| [pace-between-fixes](pace-between-fixes.md) | Timing slow and late trackers by their fixes; editions of the rules. |
 | [route-coverage](route-coverage.md) | Scoring two million vehicles. Its figures are of the first model. |
 
 ## Running a slice

@@ -4,7 +4,7 @@
 ([F17](bugs/F17-new-id-at-corners.md), [F444](bugs/F444-convoy-with-stops-is-never-reported.md)). We had written that the fixes do not show the answer. They do not show it at an instant, but they do on average.
 
 **The decision.** A segment gained a mean position over a minute, and a pair is judged as sharply as its slower tracker allows. The [definition](../docs/definition.md#2-segments) has the rule and
-[its rates](../docs/definition.md#how-well-it-works). No rule that we tried met every aim, and this one misses some too: see [the trade-off](#the-trade-off).
+[its rates](../docs/quality.md#groups). No rule that we tried met every aim, and this one misses some too: see [the trade-off](#the-trade-off).
 
 ## How options were measured
 

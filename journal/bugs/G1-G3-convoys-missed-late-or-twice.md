@@ -1,6 +1,6 @@
 # G1 to G3, and G7: true convoys are missed, late, or reported twice
 
-State: partly fixed
+State: partly fixed. What is left is [a measured rate](../rates-on-one-page.md), whose test has replaced the expected failure.
 
 **Found by** the project's own [measurements](../slow-trackers.md). An independent tester (a model) found that noise hides wide columns.
 

@@ -1,6 +1,6 @@
 # G4 to G6: near misses are reported
 
-State: partly fixed
+State: partly fixed. What is left is [a measured rate](../rates-on-one-page.md), whose test has replaced the expected failure.
 
 **Found by** the project's own [measurements](../slow-trackers.md), and an independent tester (a model).
 

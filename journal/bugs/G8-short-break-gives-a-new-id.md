@@ -1,6 +1,6 @@
 # G8: a convoy that loses its links for one slice is reported twice
 
-State: partly fixed
+State: partly fixed. What is left is [a measured rate](../rates-on-one-page.md), whose test has replaced the expected failure.
 
 **Found by** the project's own measurements. Independent testers (models) found the triggers N91 and N92.
 

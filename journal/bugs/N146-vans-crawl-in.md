@@ -1,6 +1,6 @@
 # N146: vans that crawl in with a truck hide its stop
 
-State: partly fixed
+State: partly fixed. What is left is [a measured rate](../rates-on-one-page.md), whose test has replaced the expected failure.
 
 **Found by** an independent tester (a model).
 

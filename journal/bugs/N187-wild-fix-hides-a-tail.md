@@ -1,6 +1,6 @@
 # N187: one wild fix hides a tail
 
-State: partly fixed
+State: partly fixed. What is left is [a measured rate](../rates-on-one-page.md), whose test has replaced the expected failure.
 
 **Found by** an independent tester (a model), on the real program.
 

@@ -1,6 +1,6 @@
 # W8: 8% of eight-turn tails are missed, and 1.7% of innocents raised
 
-State: partly fixed
+State: partly fixed. What is left is [a measured rate](../rates-on-one-page.md), whose test has replaced the expected failure.
 
 **Found by** triage's corpus.
 

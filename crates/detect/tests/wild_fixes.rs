@@ -8,6 +8,9 @@ use convoy_core::{Fix, Point, ReceivedBatch, Roster, Settings};
 use convoy_detect::local::Local;
 use rand::prelude::*;
 
+#[path = "../../../tests/quality.rs"]
+mod quality;
+
 const CONVOYS: u64 = 600;
 
 /// When it was received, and whose it is.
@@ -94,9 +97,9 @@ fn wild_fixes_split_no_convoy_that_outlasts_their_loss() {
 }
 
 #[test]
-#[should_panic(expected = "G8")]
-fn open_g8_wild_fixes_for_over_half_a_minute_split_no_convoy() {
-    assert_eq!(harmed_by(Glitch::Wild, 120.0), [0; 0], "G8");
+fn wild_fixes_for_over_half_a_minute_split_as_many_convoys_as_stated() {
+    let harmed = harmed_by(Glitch::Wild, 120.0).len();
+    quality::assert_as_stated(&[("wild-fixes", harmed, CONVOYS as usize)]);
 }
 
 #[test]

@@ -33,8 +33,10 @@ const WITNESS_DEVIATIONS: f32 = 1.5;
 const TIDE_MARGIN: f32 = 1.15;
 /// A move is credited with at most this multiple of its time, as where others often wait.
 const CREDIT_MAX: f32 = 2.5;
-/// The usual time between two fixes is looked up at the ends of so many parts of their way.
+/// The usual time along a sparse leg is looked up at the ends of so many parts of it.
 const LEG_PARTS: u8 = 5;
+/// A tracker's interval may vary by so much.
+const OVERDUE_MS: i64 = 2_000;
 /// Less of a gain over a view's fixes may be noise.
 const CREEP_M_MIN: f64 = 25.0;
 
@@ -113,7 +115,9 @@ impl Look<'_> {
         }
         let by_fixes = if !self.scene.times_between_fixes() {
             self.along_sparse_leg(&step)
-        } else if self.is_vague && self.is_reckoned() || self.sparse_leg().is_some() {
+        } else if self.is_vague && self.is_reckoned() && !self.is_overdue()
+            || self.sparse_leg().is_some()
+        {
             self.between_fixes(&step)
         } else {
             return (step, usual);
@@ -128,7 +132,13 @@ impl Look<'_> {
         self.fixes_so_far().len() == self.fixes().len()
     }
 
-    /// A move at the speed between its latest fixes, with the mean of the usual times along their way.
+    /// Whether its next fix should have come. The look before has then timed the way to its latest.
+    fn is_overdue(&self) -> bool {
+        let [.., before, last] = self.fixes() else { return false };
+        self.scene.now_ms - last.time_ms > last.time_ms - before.time_ms + OVERDUE_MS
+    }
+
+    /// A move at the speed between its latest fixes, with the usual time there.
     fn between_fixes(&self, step: &Move) -> Option<(Move, Usual)> {
         let (scene, fixes) = (self.scene, self.fixes());
         let (to, earlier) = fixes[..fixes.len().min(self.fixes_so_far().len() + 1)].split_last()?;
@@ -137,17 +147,20 @@ impl Look<'_> {
         let mps = mean_mps(&[*from, *to]) as f32;
         let length_m = Some(mps * f32::from(step.span_s)).filter(|&it| it >= MOVE_M)?;
         let offset = plane::spot(from.point, to.point);
+        let is_sparse = to.time_ms - from.time_ms >= SPARSE_MS;
         let usual_at = |part: u8| {
             let point =
                 plane::towards(from.point, to.point, f32::from(part) / f32::from(LEG_PARTS));
             let own = scene.model.usual_for(point, offset, scene.now_ms, STRETCH_M / mps);
             // A sparse leg does not show the heading of the street that it ends on.
-            if part == LEG_PARTS && to.time_ms - from.time_ms >= SPARSE_MS {
+            if part == LEG_PARTS && is_sparse {
                 return own.or_else(|| scene.model.usual(point, headings(offset)));
             }
             own
         };
-        let known = Vec::from_iter((1..=LEG_PARTS).filter_map(usual_at));
+        // A usual time is that of the stretch up to its point, which covers a leg unless that is sparse.
+        let first_part = if is_sparse { 1 } else { LEG_PARTS };
+        let known = Vec::from_iter((first_part..=LEG_PARTS).filter_map(usual_at));
         let mean = |of: fn(&Usual) -> f32| known.iter().map(of).sum::<f32>() / known.len() as f32;
         let usual = Usual {
             trips: known.iter().map(|it| it.trips).min()?,
@@ -273,9 +286,10 @@ impl Look<'_> {
             }
             _ => (0..fixes.len()).all(holds_without),
         };
-        // A sparse tracker's move that ends near a fix has begun at a reckoned position.
+        // Two moves are not timed between fixes: one that goes on from a tracker's last, and a sparse
+        // tracker's that ends near a fix, but has begun at a reckoned position.
         let may_overshoot = match self.scene.times_between_fixes() {
-            true => !self.is_vague && self.sparse_leg().is_some(),
+            true => self.is_overdue() || !self.is_vague && self.sparse_leg().is_some(),
             false => self.is_reckoned(),
         };
         let common_mps = f64::from(DRIVER_FACTOR * step.length_m / usual_s);

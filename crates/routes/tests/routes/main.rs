@@ -6,6 +6,9 @@ mod crowds;
 mod dirty;
 mod learning;
 mod moves;
+#[path = "../../../../tests/quality.rs"]
+mod quality;
+mod rates;
 mod replication;
 mod returns;
 mod run;

@@ -196,3 +196,9 @@ fn lateness_makes_no_honest_truck_fast() {
         assert_eq!([0, 45_000].map(|it| false_speeders(seed, 30.0, it)), [0; 2], "seed {seed}");
     }
 }
+
+#[test]
+fn a_fix_a_minute_makes_as_many_honest_trucks_fast_as_stated() {
+    let count = (0..16).map(|seed| false_speeders(seed, 60.0, 30_000)).sum();
+    crate::quality::assert_as_stated(&[("sparse-trip-fast", count, 16 * 40)]);
+}

@@ -115,23 +115,26 @@ fn a_usual_road_that_a_young_model_has_not_seen_is_reported_only_until_it_is_lea
 }
 
 #[test]
-#[should_panic(expected = "W13")]
-fn open_w13_the_second_trip_on_a_road_that_is_as_short_as_the_usual_one_is_no_detour() {
-    let world = world_with(64, &[Drive::new().via(OTHER_ROAD)]);
-    assert_eq!(alerts_of_x(world, Drive::new().via(OTHER_ROAD)), NONE, "W13");
-}
-
-#[test]
-#[should_panic(expected = "W14")]
-fn open_w14_a_detour_of_a_few_hundred_metres_is_reported() {
-    let drive = Drive::new().via(&[[3e3, 0.0], [3e3, -150.0], [3.2e3, -150.0], [3.2e3, 0.0]]);
-    assert_eq!(alerts_of_x(world_with(14, &[]), drive.via(ROAD)), DETOURED, "W14");
-}
-
-#[test]
-#[should_panic(expected = "W15")]
-fn open_w15_leaving_the_road_towards_a_new_declared_destination_is_a_detour() {
-    let mut world = world_with(20, &[]);
-    world.declare("x", Some([8e3, 5e3]));
-    assert_eq!(alerts_of_x(world, Drive::new().via(OTHER_ROAD)), DETOURED, "W15");
+fn a_young_model_errs_as_often_as_stated() {
+    const HISTORIES: [usize; 6] = [8, 14, 20, 32, 64, 100];
+    let count =
+        |is_wrong: fn(usize) -> bool| HISTORIES.into_iter().filter(|&it| is_wrong(it)).count();
+    let second_trips = count(|trips| {
+        let world = world_with(trips, &[Drive::new().via(OTHER_ROAD)]);
+        alerts_of_x(world, Drive::new().via(OTHER_ROAD)) != NONE
+    });
+    let small_detours = count(|trips| {
+        let drive = Drive::new().via(&[[3e3, 0.0], [3e3, -150.0], [3.2e3, -150.0], [3.2e3, 0.0]]);
+        alerts_of_x(world_with(trips, &[]), drive.via(ROAD)) != DETOURED
+    });
+    let new_destinations = count(|trips| {
+        let mut world = world_with(trips, &[]);
+        world.declare("x", Some([8e3, 5e3]));
+        alerts_of_x(world, Drive::new().via(OTHER_ROAD)) != DETOURED
+    });
+    crate::quality::assert_as_stated(&[
+        ("second-trip-flagged", second_trips, HISTORIES.len()),
+        ("small-detour-missed", small_detours, HISTORIES.len()),
+        ("new-destination-missed", new_destinations, HISTORIES.len()),
+    ]);
 }

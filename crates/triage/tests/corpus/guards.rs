@@ -258,5 +258,7 @@ fn a_day_of_honest_trips() {
         }
     }
     println!("{watched} watched vehicles in {hours} hours: {counts:?}");
-    assert!(i64::from(counts.values().sum::<u32>()) * 240 <= watched as i64 * hours);
+    let alerts = counts.values().sum::<u32>() as usize;
+    assert!(alerts * 240 <= watched * hours as usize);
+    crate::assert_as_stated(&[("false-breach", alerts, watched * hours as usize)]);
 }

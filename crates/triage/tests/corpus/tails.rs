@@ -122,10 +122,14 @@ fn tails_are_found_and_fellow_travellers_are_not() {
         let all = trucks.iter().filter(|it| kinds.contains(it.1));
         let (found, all) = (all.clone().filter(|it| raised.contains(it.0)).count(), all.count());
         println!("{kinds:?}: {found} of {all} are raised");
-        found as f64 / all as f64
+        [found, all]
     };
     [FewTurns, Motorway, Column, Chance].into_iter().for_each(|it| _ = share(&[it]));
-    let [found, innocent] =
+    let [[found, tails], [false_alerts, innocents]] =
         [&[Tail, TwoTails][..], &[FewTurns, Motorway, Column, Chance]].map(share);
-    assert!(found >= 0.9 && innocent < 0.05);
+    assert!(10 * found >= 9 * tails && 20 * false_alerts < innocents);
+    crate::assert_as_stated(&[
+        ("tail-missed", tails - found, tails),
+        ("false-tail", false_alerts, innocents),
+    ]);
 }

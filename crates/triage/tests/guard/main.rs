@@ -6,6 +6,8 @@ mod accuracy;
 mod crowds;
 mod edits;
 mod erased;
+#[path = "../../../../tests/quality.rs"]
+mod quality;
 mod rough_tracks;
 mod silences;
 mod sleepers;
@@ -448,16 +450,14 @@ fn a_truck_that_is_dark_in_a_lonely_place_is_raised_though_its_files_are_lost() 
 
 /// A colleague with the same customer sends the same fixes.
 #[test]
-#[should_panic(expected = "W8")]
-#[allow(non_snake_case)]
-fn open_W8_a_tail_of_eight_turns_is_raised_though_it_set_off_from_the_trucks_yard() {
+fn a_tail_that_set_off_from_the_trucks_yard_is_missed_as_often_as_stated() {
     let [stranger, neighbour] = [440, 0].map(|heard_s| {
         let [truck, van] = [400, 415].map(|lag_s| stairs(8, lag_s, (1_400 + lag_s, 16_000, 3_200)));
         let orders = Orders { zones: vec![("yard", YARD)], ..watched() };
         in_words(&Story::new(1_200, truck, orders).with([off(0, heard_s, van)]).play(0, false))
     });
     assert_eq!(stranger, "tail");
-    assert_eq!(neighbour, "tail", "W8");
+    quality::assert_as_stated(&[("tail-from-the-yard", usize::from(neighbour != "tail"), 1)]);
 }
 
 /// The file is what that release's machine saved after 80 slices of this story, with seed 0.

@@ -195,10 +195,9 @@ fn vans_that_creep_in_with_a_truck_at_walking_pace_are_no_company() {
 }
 
 #[test]
-#[should_panic(expected = "N146")]
-#[allow(non_snake_case)]
-fn open_N146_vans_that_creep_in_with_a_truck_at_1_kmh_are_no_company() {
-    assert_eq!(stops_hidden_by_creeping_vans(1_500), 0, "N146");
+fn vans_that_creep_in_with_a_truck_at_1_kmh_hide_as_many_stops_as_stated() {
+    let hidden = stops_hidden_by_creeping_vans(1_500);
+    crate::quality::assert_as_stated(&[("stop-hidden-by-vans", hidden, seeds().count())]);
 }
 
 #[test]
@@ -286,10 +285,11 @@ fn one_wild_fix_neither_hides_a_tail_nor_makes_one() {
 }
 
 #[test]
-#[should_panic(expected = "N187")]
-#[allow(non_snake_case)]
-fn open_N187_a_slow_trackers_wild_fix_never_changes_whether_a_car_is_a_tail() {
-    assert_eq!([tails_with_a_wild_fix(5, 30, 0), tails_with_a_wild_fix(3, 30, 1)], [40, 0], "N187");
+fn a_slow_trackers_wild_fix_changes_as_many_verdicts_on_tails_as_stated() {
+    crate::quality::assert_as_stated(&[
+        ("wild-fix-hides-tail", 40 - tails_with_a_wild_fix(5, 30, 0), 40),
+        ("wild-fix-makes-tail", tails_with_a_wild_fix(3, 30, 1), 40),
+    ]);
 }
 
 #[test]
