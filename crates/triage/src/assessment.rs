@@ -132,8 +132,12 @@ impl Assessment {
         let is_alarm = self.incident.subject.rule() == Some(Rule::Alarm);
         self.reasons.iter().find_map(|(reason, _)| match reason {
             Reason::Presses(presses) => Some(Cow::Borrowed(presses)),
-            Reason::Alarms(words, count) => Some(Cow::Owned(Presses::of_words(words, *count))),
-            Reason::Breach(words) if is_alarm => Some(Cow::Owned(Presses::of_words(words, 1))),
+            Reason::Alarms(words, count) => {
+                Some(Cow::Owned(Presses::of_words(self, words, *count)))
+            }
+            Reason::Breach(words) if is_alarm => {
+                Some(Cow::Owned(Presses::of_words(self, words, 1)))
+            }
             _ => None,
         })
     }

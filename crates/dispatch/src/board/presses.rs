@@ -7,7 +7,7 @@ use super::incident::{Happening, Incident, Names};
 use super::query::TimelineEntry;
 use crate::input::stamp;
 
-/// Its presses, and whether the first is among them. Releases up to 0.6.1 stored none.
+/// Its presses, and whether the first is among them. Releases up to 0.6.1 stored only the latest's time.
 fn listed(incident: &Incident) -> (Vec<Press>, bool) {
     let presses = incident.assessment.as_ref().and_then(|it| it.presses());
     presses.map(|it| (it.listed.clone(), !it.began_unlisted)).unwrap_or_default()
@@ -15,8 +15,7 @@ fn listed(incident: &Incident) -> (Vec<Press>, bool) {
 
 pub fn first_ms(incident: &Incident) -> Option<Millis> {
     let (presses, has_first) = listed(incident);
-    let first_ms = presses.first().filter(|_| has_first).map(|it| it.time_ms);
-    first_ms.or(latest_ms(incident).filter(|_| incident.alarms() <= 1))
+    presses.first().filter(|_| has_first).map(|it| it.time_ms)
 }
 
 pub fn latest_ms(incident: &Incident) -> Option<Millis> {

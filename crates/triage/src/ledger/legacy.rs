@@ -6,9 +6,9 @@ use convoy_core::{Alarms, Fix, Millis, Settings, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use super::repeats::{PressKey, Repeats};
-use super::{Presses, Sheet};
-use crate::Rule;
+use super::{Press, Presses, Sheet, Whence};
 use crate::state::State;
+use crate::{Assessment, Rule};
 
 /// A guard's part. Only release 0.6.0 saved the first two.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,11 +54,14 @@ impl Heard {
 }
 
 impl Presses {
-    /// Those of an alert that has only words for them.
-    pub(crate) fn of_words(words: &str, count: u32) -> Self {
+    /// Those of an alert that has only words for them, and the time of the latest.
+    pub(crate) fn of_words(alert: &Assessment, words: &str, count: u32) -> Self {
         let names = Alarms::named_in(words.replace([' ', '(', ')'], ",").as_bytes());
         let names = if names.is_empty() { Alarms::OTHER } else { names };
-        Self { words: words.into(), count, names, listed: Vec::new(), began_unlisted: true }
+        let only = alert.silence.filter(|_| count == 1);
+        let press = |time_ms| Press { alarms: names, time_ms, whence: Whence::Own };
+        let listed = Vec::from_iter(only.map(|it| press(it.last_fix_ms)));
+        Self { words: words.into(), count, names, began_unlisted: listed.is_empty(), listed }
     }
 }
 
