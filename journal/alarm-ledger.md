@@ -49,11 +49,23 @@ None of the losers was built, so they have no numbers.
 
 ## Results
 
-RESULTS
+All on a development build, on four cores of a machine whose load was 50 to 130. Each is one run. Times are from the answer `saved`.
+
+| test | before | with the ledger |
+|---|---|---|
+| unguarded and muted trucks (`N490-*.py`) | told to nobody | told |
+| the scenario `sos`: a stall of 16 s, then the coordinator killed and paused | not run | boards within 216 ms. Webhooks 13.8 s with the ledger alone, and 206 ms with [their own lane](alarm-lane.md) |
+| N465's script, by then with the rules' one past too | 2.6 to 5.2 s | under 0.1 s |
+| 100,000 watched on three nodes, which all begin to report `jamming`; 40 SOS | not run | boards within 0.5 s, with 100,040 open alerts. The webhook did not keep up: [N491](bugs/N491-sos-waits-behind-other-alarms.md) |
+| an upgrade from 0.6.1 with two open alerts, one told before its close | | both keep their IDs and counts, and a resent row raises nothing |
+
+The brief's full load was not run, and nor was the cost of a flood to group alerts measured.
 
 ## What failed, and wrong guesses
 
 - I expected to need a rule for a cursor that is ahead of its shard, as after a restore. Moving it back would have raised old alarms again from the restored archive. It is not needed: a leader seals up to the present before it stamps a row.
 - The ledger's appends first had `usize::MAX` as their room in the records, so that no other record could keep an SOS out. That overflowed a sum and stopped the control log, in the first simulation. They have twice the usual room.
 - Triage now waits for the keeper. The tests that started triage alone spun on their paused clock for six minutes before I looked.
+- Placing a press by the table of sleepers brought back N254's leak, as that table answers before a shard has learnt its erasures. It is now used only if the read of the stored track is not refused.
+- I took the ledger's own order, SOS first, to be enough in a flood. It is for boards, which sort, and not for a webhook, which is slower than the ledger.
 - `scan` still cannot place an alarm that is much over an hour late, as it keeps an hour of fixes. A cluster can, and `verify` no longer has to agree with `scan` there.
