@@ -38,9 +38,13 @@ impl Shard {
 
     /// The recent fixes of each vehicle that has one in some slices, and also has `quiet` of those
     /// slices in a row without any.
-    pub fn pausing(&self, slices: Range<Slice>, quiet: Slice) -> Vec<(Vehicle, Vec<Fix>)> {
+    pub fn pausing(
+        &self,
+        slices: Range<Slice>,
+        quiet: Slice,
+    ) -> impl Iterator<Item = (Vehicle, Vec<Fix>)> {
         let settings = self.settings();
-        let pauses = |slot: &Slot| {
+        let pauses = move |slot: &Slot| {
             let fixes = self.fleet.fixes(*slot, &self.rule);
             let next_heard = |from: Slice| {
                 let next = fixes.since(settings.start_of(from).max(self.floor_ms)).next();
@@ -61,7 +65,7 @@ impl Shard {
         };
         let track =
             |slot| (self.fleet.records[slot as usize].vehicle.clone(), self.recent(slot).collect());
-        (0..self.slots() as Slot).filter(pauses).map(track).collect()
+        (0..self.slots() as Slot).filter(pauses).map(track)
     }
 
     /// Has the vehicles in some slots counted.

@@ -21,6 +21,7 @@ use convoy_detect::{Deferred, Shard};
 use convoy_history::Erasure;
 use serde::{Deserialize, Serialize};
 
+use self::row::PackedTrack;
 use self::table::{Extract, Table};
 use crate::codec::{decode_stored, encode};
 
@@ -148,9 +149,13 @@ impl Sleepers {
         self.seal(shard.next());
         let (slices, quiet) = (shard.next()..next, rest::quiet_slices(&self.settings));
         let pausing = shard.pausing(slices.start - quiet..slices.end, quiet);
+        // A whole fleet can pause at once, and its plain fixes would take twice the memory that the shard does.
+        let pausing = Vec::from_iter(pausing.map(|(id, track)| (id, PackedTrack::new(track))));
         if !pausing.is_empty() {
             self.table.defer(move |table| {
-                pausing.into_iter().for_each(|(id, track)| table.follow(&id, track, &slices));
+                pausing
+                    .into_iter()
+                    .for_each(|(id, track)| table.follow(&id, track.unpack(), &slices));
             });
         }
     }

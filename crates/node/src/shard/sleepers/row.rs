@@ -121,6 +121,20 @@ impl From<PackedEntry> for Entry {
     }
 }
 
+/// The times and places of some fixes, in a few bytes each.
+pub struct PackedTrack(Box<[u8]>);
+
+impl PackedTrack {
+    pub fn new(fixes: Vec<Fix>) -> Self {
+        let entry = Entry { fixes, until_ms: None, from_ms: 0 };
+        Self(encode(&PackedEntry::from(&entry)).into())
+    }
+
+    pub fn unpack(&self) -> Vec<Fix> {
+        Entry::from(decode::<PackedEntry>(&self.0)).fixes
+    }
+}
+
 impl PackedRow {
     pub fn new(row: &Row, changed: Slice) -> Self {
         let pack = |entries: &Vec<Entry>| Vec::from_iter(entries.iter().map(PackedEntry::from));
