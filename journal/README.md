@@ -143,6 +143,7 @@ found it, its cause, the fix and what that cost.
 
 | entry | subject |
 |---|---|
+| [readers-and-tokens](readers-and-tokens.md) | Tokens with odd claims, generated clients, repeated hours, a machine's sleep and large seeds. |
 | [runbook](runbook.md) | What failed when the runbook was followed on new machines. |
 | [backup](backup.md) | Backing up a running cluster. |
 | [rolling-upgrades](rolling-upgrades.md) | The cluster version, which lets nodes be upgraded one at a time. |

@@ -1,6 +1,6 @@
 # N150: exact times such as `1.79948891e+09` are refused
 
-State: open
+State: fixed, as far as the input allows: see [readers and tokens](../readers-and-tokens.md). What follows is from before that.
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # N457: a node whose machine has slept goes by its old time for a moment
 
-State: open
+State: fixed, as far as the input allows: see [readers and tokens](../readers-and-tokens.md). What follows is from before that.
 
 **Found by** an independent tester (a model), with [N456](N456-woken-node-refuses-good-fixes.md).
 

@@ -1,6 +1,6 @@
 # N462: one `export --late` has a fix twice if retention moves on while it opens
 
-State: partly fixed
+State: fixed, as far as the input allows: see [readers and tokens](../readers-and-tokens.md). What follows is from before that.
 
 **Found by** an independent tester (a model). Its script did not show it on release 0.6.0.
 

@@ -1,6 +1,6 @@
 # W19: what is left of three faults of readers and seeds
 
-State: open. No further fix has been built.
+State: fixed, as far as the input allows: see [readers and tokens](../readers-and-tokens.md). What follows is from before that.
 
 **Found by** independent testers (models), and listed by the review of 0.6.0.
 

@@ -1,0 +1,9 @@
+# N622: the chart's pods stay Pending without zone labels
+
+State: open. No fix has been tried.
+
+**Found by** an independent tester (a model), with the scheduler of Kubernetes 1.34.
+
+**How it shows.** On machines without zone labels, no pod is placed. With a tainted machine alone in a fourth zone, three of six are not.
+
+**Cause.** `templates/nodes.yaml` has `DoNotSchedule`, and no `nodeTaintsPolicy: Honor`.
