@@ -55,3 +55,8 @@ The third part of W19. The control log remembers the digests of 4,096 requests. 
 | Keep more digests in the log's state | Copies that replay 0.6.1's entries from different checkpoints would keep different lists, and diverge. |
 | One digest for a file, sent by `convoy seed` | It helps no other program, and no pipe. |
 | **Keep the digests of past trips in 4,096 records, 256 in each** | Kept. That is about a million requests in at most 8 MiB, or two months of seeding at the full pace. The log's own 4,096 still cover a crash between the two writes. |
+
+## A side effect
+
+The MQTT bridge marks its spool's files with a digest of the printed form of its options. Two new fields of those, which are no flags, changed every digest. An upgraded bridge with another client ID would then have left the files unsent.
+That was found by reading. The digest now leaves those fields out, and a test pins the value for the default flags.

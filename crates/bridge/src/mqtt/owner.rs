@@ -8,6 +8,7 @@ use sha2::{Digest, Sha256};
 use url::Url;
 
 use crate::BridgeOptions;
+use crate::payload::PayloadOptions;
 
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Owner {
@@ -19,17 +20,23 @@ pub(crate) struct Owner {
     manner: String,
 }
 
+/// Files keep this digest across upgrades, so it leaves out the fields from `arrival` on, which are no flags.
+fn manner(options: &PayloadOptions, token: Option<&str>) -> String {
+    let fields = format!("{options:?}");
+    let (flags, _) = fields.rsplit_once(", arrival: ").expect("the options have that field");
+    format!("{:x}", Sha256::digest(format!("{flags} }} }} {token:?}")))
+}
+
 impl Owner {
     /// The topic of a file's first packet.
     pub const TOPIC: &[u8] = b"owner";
 
     pub fn new(options: &BridgeOptions, url: &Url, urls: Vec<String>, token: Option<&str>) -> Self {
-        let manner = Sha256::digest(format!("{:?} {token:?}", options.payload));
         Self {
             broker: format!("{}:{}", url.host_str().unwrap_or_default(), super::broker::port(url)),
             client_id: options.broker.client_id.clone(),
             urls,
-            manner: format!("{manner:x}"),
+            manner: manner(&options.payload, token),
         }
     }
 
@@ -56,5 +63,18 @@ impl Owner {
         };
         let is_own = is_own && (are_covered || manner == self.manner);
         (!is_own).then(|| format!("the bridge {client_id:?} from {broker} to {}", urls.join(" ")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_same_flags_have_the_digest_that_release_0_6_1_stored() {
+        let options =
+            PayloadOptions { payload: None, vehicle_from_topic: None, read: Default::default() };
+        let stored = "7ba8c378b2a088fe4167b80a1cf1ddccb469db18006705a7ed454d0dbd941e47";
+        assert_eq!(manner(&options, None), stored);
     }
 }
