@@ -33,5 +33,6 @@ exits = lambda: [it for it in feed(cluster, "&triage=true") if it["type"] == "gu
 last = cluster.status()["published"]
 need(until(60, lambda: cluster.get("/v1/triage")["last_slice"] >= last), "triage does not catch up")
 found = until(10, exits, 1)
-need(set(load.counts) <= {"saved", "retry"}, f"not every fix was saved: {dict(load.counts)}")
+# A late row can hide an `exit`, but cannot make one.
+need(found or set(load.counts) <= {"saved", "retry"}, f"not every fix was saved: {dict(load.counts)}")
 verdict(not found, f"{len(found)} `exit` alerts, with the store up again and triage up to date")
