@@ -12,4 +12,4 @@ It had been told of the departure, by `group.changed`.
 **Fix.** None has been built. A tenant's close is dealt to the members of the slice before, among which its truck no longer is. To send it later, a slice's stored `Visit`
 must name the vehicles that have gone, which is a new format, and triage must know whether the alert was open when they left, which 0.6.0 did not record.
 
-**Test.** `tests/known-bugs/upgrade/open/N394-*.py`, an expected failure.
+**Test.** None. Its script needed release 0.6.0, and was deleted.
