@@ -82,6 +82,7 @@ found it, its cause, the fix and what that cost.
 | [archive-format](archive-format.md) | Compressing saved fixes. |
 | [history](history.md) | Keeping old files apart from the logs, merged and indexed. |
 | [late-positions](late-positions.md) | Keeping positions that come after their close, each once, and trackers' alarms. |
+| [expired-repeats](expired-repeats.md) | Keeping a late repeat out of exports once its first copy has expired. |
 | [alarm-ledger](alarm-ledger.md) | Deciding each alarm once, without waiting for a slice; the defaults for an SOS; floods. |
 | [alarm-lane](alarm-lane.md) | A second cursor for each webhook, so that no message holds up an SOS. |
 | [repeated-alarms](repeated-alarms.md) | One rule for repeats, and where a delivery ID comes from and is stored. |
