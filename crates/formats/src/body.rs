@@ -160,7 +160,10 @@ pub fn parse(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<P
     let mut rows = parse_rows(format, body, options)?;
     let looks_rounded =
         |row: &Refused| matches!(row.fault.cause, Cause::Time(_, TimeFault::Rounded));
-    if rows.refused.iter().any(looks_rounded) && time::shows_exact_floats(body) {
+    if rows.refused.iter().any(looks_rounded)
+        && rows.has_no_rounded_column()
+        && time::shows_exact_floats(body)
+    {
         rows =
             parse_rows(format, body, &ReadOptions { has_exact_floats: true, ..options.clone() })?;
     }

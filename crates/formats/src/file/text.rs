@@ -23,6 +23,16 @@ enum Syntax {
     JsonArray,
 }
 
+impl Syntax {
+    fn parse(&self, text: &[u8], options: &ReadOptions) -> Rows {
+        match self {
+            Self::Csv(layout) => layout.parse(Rows::default(), text, options, usize::MAX),
+            Self::JsonLines => parse_json(Framing::Lines, text, options),
+            Self::JsonArray => parse_json(Framing::Elements, text, options),
+        }
+    }
+}
+
 pub(super) struct TextFile {
     syntax: Syntax,
     options: ReadOptions,
@@ -58,9 +68,6 @@ impl TextFile {
             blocks.fill()?;
         }
         let text = blocks.pending.trim_ascii_start();
-        // Blocks are read apart, so the first decides for all.
-        let has_exact_floats = time::shows_exact_floats(text);
-        let options = &ReadOptions { has_exact_floats, ..options.clone() };
         let mut above = None;
         let survey = |framing, text| parse_json(framing, text, options).keys.usual().cloned();
         let (syntax, chosen, skipped) = match text {
@@ -93,9 +100,12 @@ impl TextFile {
             }
         };
         blocks.pending.drain(..skipped);
+        // Blocks are read apart, so the first decides for all.
+        let has_exact_floats = time::shows_exact_floats(&blocks.pending)
+            && syntax.parse(&blocks.pending, options).has_no_rounded_column();
         Ok(Self {
             syntax,
-            options: options.clone(),
+            options: ReadOptions { has_exact_floats, ..options.clone() },
             chosen,
             opening_left: if blocks.is_paused { BLOCK_BYTES } else { 0 },
             above,
@@ -167,12 +177,7 @@ impl Table for TextFile {
             self.opening_left = self.opening_left.saturating_sub(bytes);
         }
         let Self { syntax, options, blocks, waiting, .. } = self;
-        let parse_block = |text: &Vec<u8>| match &*syntax {
-            Syntax::Csv(layout) => layout.parse(Rows::default(), text, options, usize::MAX),
-            Syntax::JsonLines => parse_json(Framing::Lines, text, options),
-            Syntax::JsonArray => parse_json(Framing::Elements, text, options),
-        };
-        let parse = || waiting.par_iter().map(parse_block).collect();
+        let parse = || waiting.par_iter().map(|text| syntax.parse(text, options)).collect();
         // Reading ahead would hold these rows until more have come.
         if count == 1 || blocks.is_live {
             let rows = parse();

@@ -379,6 +379,11 @@ pub(crate) struct Rows {
 }
 
 impl Rows {
+    /// A column of rounded times refuses every row, however exact the numbers beside it are.
+    pub fn has_no_rounded_column(&self) -> bool {
+        !self.batch.fixes.is_empty()
+    }
+
     pub fn add(&mut self, fields: &Fields, options: &ReadOptions, unit: SpeedUnit) {
         match fields.read(options, unit) {
             Ok((fix, received_ms)) => self.add_fix(fields.vehicle(), &fix, received_ms),

@@ -177,6 +177,15 @@ fn an_exact_time_may_lack_any_number_of_zeros_beside_a_longer_one() {
 }
 
 #[test]
+fn an_exact_column_does_not_vouch_for_a_rounded_one() {
+    let rows = "a,1.78032e+09,50,8,1.780315202e+09\na,1.78032e+09,50,8,1.780315212e+09\n";
+    let text = format!("vehicle,time,lat,lon,received\n{rows}");
+    let options = ReadOptions::default();
+    assert!(body::parse(BodyFormat::Csv, text.as_bytes(), &options).unwrap().fixes.is_empty());
+    assert!(read(text, &options).is_err());
+}
+
+#[test]
 fn a_repeated_local_time_is_settled_by_when_it_arrived() {
     const HOUR_MS: i64 = 3_600_000;
     // Berlin's clocks showed this time at 00:10 and at 01:10 UTC.
