@@ -3,6 +3,7 @@
 use axum::http::header;
 use axum::routing::{MethodRouter, get};
 use bytes::Bytes;
+use serde_json::{Value, json};
 use utoipa::OpenApi;
 use utoipa::openapi::path::Operation;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -81,8 +82,28 @@ pub fn route<S: Clone + Send + Sync + 'static>(
             [&mut path.get, &mut path.post, &mut path.put, &mut path.patch, &mut path.delete];
         methods.into_iter().flatten().for_each(add_refusals);
     }
-    let json = Bytes::from(document.to_json().expect("the document has only text keys"));
+    let mut document = json!(document);
+    bound_tuples(&mut document);
+    let json = Bytes::from(document.to_string());
     get(async move || ([(header::CONTENT_TYPE, "application/json")], json))
+}
+
+/// Gives each tuple its length by number. `"items": false` says the same, but makes generators such as
+/// openapi-python-client refuse the whole document.
+fn bound_tuples(value: &mut Value) {
+    match value {
+        Value::Object(fields) => {
+            if let Some(length) = fields.get("prefixItems").and_then(Value::as_array).map(Vec::len)
+            {
+                fields.remove("items");
+                fields.insert("minItems".into(), length.into());
+                fields.insert("maxItems".into(), length.into());
+            }
+            fields.values_mut().for_each(bound_tuples);
+        }
+        Value::Array(items) => items.iter_mut().for_each(bound_tuples),
+        _ => {}
+    }
 }
 
 fn add_refusals(operation: &mut Operation) {

@@ -35,10 +35,10 @@ pub fn are_preferred(headers: &HeaderMap) -> bool {
     let Ok(accept) = Accept::decode(&mut headers.get_all(header::ACCEPT).iter()) else {
         return false;
     };
-    // The stream is offered as it was asked for, since a parameter such as `charset` must match too.
-    let streams = accept.media_types().filter(|it| it.essence() == STREAM).map(|it| it.to_ref());
-    let offered = Vec::from_iter([page.clone()].into_iter().chain(streams));
-    accept.negotiate(&offered).is_some_and(|best| *best != page)
+    // Each is offered as it was asked for, since a parameter such as `charset` must match too.
+    let named = accept.media_types().filter(|it| it.essence() == STREAM || it.essence() == page);
+    let offered = Vec::from_iter([page.clone()].into_iter().chain(named.map(|it| it.to_ref())));
+    accept.negotiate(&offered).is_some_and(|best| best.essence() == STREAM)
 }
 
 pub fn answer(

@@ -62,3 +62,9 @@ async fn a_position_of_the_openapi_file_can_carry_an_sos_with_or_without_a_place
     let stored = script.saved.fixes.iter().chain(script.kept_alarms.iter());
     assert_eq!(stored.filter(|(_, fix)| !fix.alarms.is_empty()).count(), 2);
 }
+
+#[test]
+fn a_tuple_has_its_length_by_number_since_generators_refuse_a_schema_that_is_false() {
+    assert!(!SCHEMAS.to_string().contains(r#""items":false"#));
+    assert_eq!(SCHEMAS["RouteInputLine"]["properties"]["trip"]["items"]["maxItems"], 3);
+}

@@ -372,6 +372,7 @@ async fn the_accept_header_is_read_by_its_weights() {
         ("application/json, text/event-stream", page),
         ("text/event-stream;q=0.1, application/json", page),
         ("text/event-stream;q=0, */*", page),
+        ("text/event-stream;q=0.1, application/json; charset=utf-8", page),
         ("*/*", page),
         ("text/*", page),
         ("text/html", page),
