@@ -25,6 +25,10 @@ Now every page of alerts that any HTTP test reads is checked against the file, a
 The first form of that check fetched the file from the test's own node, once for all tests. One test's node was stalled on purpose, and eighteen others waited five minutes for it. The file now comes from a node of its own.
 
 `Accept` is read by `headers-accept`. That matches parameters too, so `text/event-stream; charset=utf-8` was given a page, until the stream was offered in the form in which it was asked for.
+An independent tester (a model) found the same for a page: `application/json; charset=utf-8` lost to a stream of lower weight. Both are now offered so.
+
+That tester also found that `openapi-python-client` refused the whole file, for the `"items": false` of two tuples. They now have `minItems` and `maxItems`.
+Its client then sends an SOS and reads it back, but [lacks two calls](bugs/N612-generated-client-lacks-zones.md).
 
 ## Times
 
@@ -34,6 +38,10 @@ The first form of that check fetched the file from the test's own node, once for
 | [N150](bugs/N150-exact-float-times-are-refused.md): 1 in 1,000 exact floats was refused | Another time with eight digits or more, in a file's first block or in the same body. Now 1,000 of 1,000 are read | A body with such a refusal is parsed twice. A lone short time is still refused, since it has the text of a rounded one |
 | [W19](bugs/W19-small-faults-of-readers-and-seeds.md): `123519`, and a bad row between stray quotes | Nothing: each has the very text of a good file | Both get a note in the summary |
 | A coarse grid, a clock on GPS time, and restamped copies each hid 10 of 10 convoys, with no word | The vehicle's own track | `scan` names each in 10 of 10. Status does not yet |
+
+An independent tester (a model) found that the first form of N150's fix took its evidence from any column. Beside an exact `received`, 5,400 times that `%g` had rounded to
+10,000 s were all read, where 0.6.1 refused them. A rounded column refuses every row, so the evidence now counts only if some row can be read without it.
+Rows of a rounding writer and of an exact one in the same column still cannot be told apart.
 
 ## A machine that has slept
 
