@@ -40,17 +40,31 @@ The time is not compared, because each copy of a row without one is dated by its
 | any of convoy's | a count from a random start | |
 | Kafka | topic, partition, offset and timestamp | |
 | `send` of a file | its first 4 KiB, and the alarm's number in it. A shorter file adds its time of writing | Path and time of writing page again when a log has grown. The row's bytes alone hide the press in a one-row file that is written anew each time. |
-| MQTT | packet number, topic, payload, and how often that has come without `dup` | Taking each `dup` for a copy hides a press whose first try was lost. The number alone hides presses on a broker that uses few numbers. |
+| MQTT | a random one for each first delivery, which a `dup` with the same number, topic and payload takes over | Taking each `dup` for a copy hides a press whose first try was lost. The number alone hides presses on a broker that uses few numbers. |
 | a retained MQTT message | topic and payload, and the backlog's mark | Asking for the retain flag on live messages would give all of a stuck tracker's presses one ID. |
 | HTTP | `Idempotency-Key`, query and body | |
 
-The MQTT count is in memory. A restarted bridge can mistake a new message for an old one if the broker gives it the same number and it has the
-same bytes. Mosquitto does so once in 65,535 messages, or after it has lost the session. That is N501.
+## MQTT across restarts
+
+The first ID was a hash of number, topic, payload, and how often those had come without `dup`. That count was in memory, so a restarted bridge gave a new
+press an old ID ([N501](bugs/N501-mqtt-number-is-reused-across-a-restart.md)). With a broker that reuses numbers at once and loses some first tries, the
+seeded test's first seed had 7 IDs for 13 presses.
+
+| option (only the last was built) | why not, or why |
+|---|---|
+| Keep the counts on disk | A lost or missing file starts them again, and so hides presses. They also grow without bound. |
+| A random ID for each first delivery, kept by number for good | A lost file only pages twice. But a press whose first try was lost comes with `dup`, and takes the ID of the last one with its number. |
+| Forget the ID when the acknowledgement is sent | A lost acknowledgement is the usual cause of a redelivery, which would then page twice. |
+| **Forget it when a ping behind the acknowledgement is answered, or the session is new** | Chosen. Only [N640](bugs/N640-two-cuts-hide-an-identical-press.md) is left. |
+
+The file has a slot of 16 bytes for each number, so it is at most 1 MiB and needs no loading or compaction. A message with alarms costs two writes, without
+a sync. Any other costs a look into a map that is nearly always empty. No time was measured. A press may page twice after a restart without a writable spool,
+after a power cut, or if a broker crashes and forgets an acknowledgement.
 
 ## Tests
 
 `any_copies_that_a_sender_makes_*` in `triage/tests/corpus/alarms.rs` has 300 seeds over five kinds of clock. `each_press_has_one_delivery_id_*`
-in the MQTT bridge has 40 seeds of cuts, restarts and spooling. `a_file_that_is_sent_again_*` runs `send`, a cluster and `verify`.
+in the MQTT bridge has 40 seeds of cuts, restarts, spooling and reused numbers. Its IDs are random, so two collide in about one run of 1,500. `a_file_that_is_sent_again_*` runs `send`, a cluster and `verify`.
 
 ## A wrong guess
 

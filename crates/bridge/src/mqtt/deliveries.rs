@@ -1,28 +1,70 @@
 //! Tells a message with alarms that the broker sends again from a new one with the same bytes.
 //!
-//! MQTT gives a message no ID, but it comes again under its packet number, with the flag `dup`. A broker
-//! may use a number again for a new message, so those are counted. The result rides in the message's
-//! correlation data, which the bridge has no other use for, and so lasts in the spool.
+//! MQTT gives a message no ID, but it comes again under its packet number, with the flag `dup`. So each
+//! first delivery draws a random ID, which is kept under its number until the broker surely has the
+//! acknowledgement. A `dup` that matches nothing is new too, since its first try may have been lost.
+//!
+//! The ID rides in the message's correlation data, which the bridge has no other use for, and so lasts
+//! in the spool.
 
 use std::collections::HashMap;
+use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
 
+use bytes::Buf;
 use convoy_core::{Alarms, Fix};
 use rumqttc::v5::mqttbytes::v5::Publish;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Beyond it the counts start again, which matters only to a broker that uses few numbers.
-const COUNTED_MAX: usize = 100_000;
 const RETAINED: &[u8] = b"retained";
+const SLOT_BYTES: usize = 16;
+
+/// A message that the broker may send again.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Delivery {
+    number: u16,
+    /// The hash of its topic and payload.
+    content: u64,
+    id: u64,
+}
+
+impl Delivery {
+    fn offset(number: u16) -> u64 {
+        u64::from(number) * SLOT_BYTES as u64
+    }
+
+    fn read(path: &Path, number: u16) -> io::Result<Self> {
+        // A file that cannot be written may be out of date.
+        let file = File::options().read(true).write(true).open(path)?;
+        let mut slot = [0; SLOT_BYTES];
+        file.read_exact_at(&mut slot, Self::offset(number))?;
+        let mut rest = &slot[..];
+        Ok(Self { number, content: rest.get_u64_le(), id: rest.get_u64_le() })
+    }
+
+    /// It does not sync, which would hold up all messages. A power cut may so tell a press twice.
+    fn write(self, path: &Path) -> io::Result<()> {
+        let folder = path.parent().expect("it is in the spool's folder");
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        let slot = [self.content, self.id].map(u64::to_le_bytes);
+        file.write_all_at(slot.as_flattened(), Self::offset(self.number))
+    }
+}
 
 pub(crate) struct Deliveries {
-    client_id: String,
-    /// How many new messages there have been, by the hash of their number, topic and payload.
-    counts: HashMap<u64, u64>,
+    by_number: HashMap<u16, Delivery>,
+    /// The same for the next run, with a slot for each number.
+    path: Option<PathBuf>,
+    is_failing: bool,
 }
 
 impl Deliveries {
-    pub fn new(client_id: String) -> Self {
-        Self { client_id, counts: HashMap::new() }
+    pub fn new(path: Option<PathBuf>) -> Self {
+        Self { by_number: HashMap::new(), path, is_failing: false }
     }
 
     /// Takes a message as it comes from the broker.
@@ -34,16 +76,55 @@ impl Deliveries {
             // At QoS 0 nothing comes again.
             0 => None,
             number => {
-                let key = content.wrapping_add(number.into());
-                if self.counts.len() == COUNTED_MAX {
-                    self.counts.clear();
-                }
-                let count = self.counts.entry(key).and_modify(|it| *it += u64::from(!message.dup));
-                let count = *count.or_default();
-                Some(format!("{key} {count} {}", self.client_id).into())
+                let earlier = if message.dup { self.recall(number) } else { None };
+                let delivery = earlier.filter(|it| it.content == content).unwrap_or_else(|| {
+                    Delivery { number, content, id: RandomState::new().hash_one(number) }
+                });
+                self.by_number.insert(number, delivery);
+                self.store(delivery);
+                Some(delivery.id.to_string().into())
             }
         };
         message.properties.get_or_insert_default().correlation_data = source.map(Into::into);
+    }
+
+    /// What this run has taken under a number, and not yet forgotten.
+    pub fn get(&self, number: u16) -> Option<Delivery> {
+        self.by_number.get(&number).copied()
+    }
+
+    fn recall(&self, number: u16) -> Option<Delivery> {
+        self.get(number).or_else(|| Delivery::read(self.path.as_ref()?, number).ok())
+    }
+
+    /// The broker has its acknowledgement, and may have used its number again since.
+    pub fn forget(&mut self, delivery: Delivery) {
+        if self.get(delivery.number) == Some(delivery) {
+            self.by_number.remove(&delivery.number);
+            self.store(Delivery { content: 0, id: 0, ..delivery });
+        }
+    }
+
+    /// A new session has nothing to send again.
+    pub fn forget_all(&mut self) {
+        self.by_number.clear();
+        if let Some(path) = &self.path {
+            fs::remove_file(path).ok();
+        }
+    }
+
+    fn store(&mut self, delivery: Delivery) {
+        let Some(path) = &self.path else { return };
+        let written = delivery.write(path);
+        if let Err(error) = &written {
+            // The slot may still hold an earlier press, which would hide this one from the next run.
+            fs::remove_file(path).ok();
+            if !self.is_failing {
+                let path = path.display();
+                eprintln!("cannot write {path}: {error}; a restart may raise an alarm twice");
+            }
+        }
+        self.is_failing = written.is_err();
     }
 }
 

@@ -33,7 +33,7 @@ pub(crate) struct Intake {
     pub recorder: Recorder,
     payload: PayloadOptions,
     spool: Spool,
-    deliveries: Deliveries,
+    pub deliveries: Deliveries,
     messages: BTreeMap<Serial, Unsettled>,
     count: Serial,
     /// Those that the sender has yet to get.
@@ -45,7 +45,7 @@ impl Intake {
     pub fn new(sender: Sender, options: &BridgeOptions, recorder: Recorder, spool: Spool) -> Self {
         let (messages, count, rows, settled) = Default::default();
         let payload = options.payload.clone();
-        let deliveries = Deliveries::new(options.broker.client_id.clone());
+        let deliveries = Deliveries::new(spool.deliveries.clone());
         Self { sender, recorder, payload, spool, deliveries, messages, count, rows, settled }
     }
 

@@ -4,6 +4,7 @@
 //! pings go between the acknowledgements. So a slow uplink yields answers, whatever buffers it has.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use super::TICK;
 use super::claim::Claim;
+use super::deliveries::Delivery;
 use super::intake::Intake;
 use super::window::Window;
 use crate::BridgeOptions;
@@ -64,6 +66,8 @@ pub(crate) async fn run(
         keep_alive: Duration::from_secs(KEEP_ALIVE_S.into()),
         claim,
         has_warned: false,
+        sent: 0,
+        unanswered: VecDeque::new(),
     };
     session.send(options.broker.login());
     tokio::select! {
@@ -77,14 +81,10 @@ async fn write(
     mut outlet: impl AsyncWrite + Unpin,
     mut queue: mpsc::UnboundedReceiver<Packet>,
 ) -> Infallible {
-    let (mut packets, mut bytes, mut count) = (Vec::new(), BytesMut::new(), 0);
+    let (mut packets, mut bytes) = (Vec::new(), BytesMut::new());
     while queue.recv_many(&mut packets, PACKETS_A_PING).await > 0 {
         for packet in packets.drain(..) {
-            count += 1;
-            let ping = (count % PACKETS_A_PING == 0).then_some(Packet::PingReq(PingReq));
-            for packet in std::iter::once(packet).chain(ping) {
-                packet.write(&mut bytes, None).expect("it is within the protocol's limits");
-            }
+            packet.write(&mut bytes, None).expect("it is within the protocol's limits");
         }
         if outlet.write_all_buf(&mut bytes).await.is_err() || outlet.flush().await.is_err() {
             break;
@@ -102,11 +102,33 @@ struct Session<'a> {
     keep_alive: Duration,
     claim: &'a mut Claim,
     has_warned: bool,
+    /// Counts the packets, but for the pings between them.
+    sent: usize,
+    /// For each ping on its way, the deliveries whose acknowledgements its answer confirms.
+    unanswered: VecDeque<Vec<Delivery>>,
 }
 
 impl Session<'_> {
-    fn send(&self, packet: Packet) {
+    fn send(&mut self, packet: Packet) {
         self.packets.send(packet).ok();
+        self.sent += 1;
+        if self.sent.is_multiple_of(PACKETS_A_PING) {
+            self.ping(Vec::new());
+        }
+    }
+
+    fn ping(&mut self, acknowledged: Vec<Delivery>) {
+        self.packets.send(Packet::PingReq(PingReq)).ok();
+        self.unanswered.push_back(acknowledged);
+    }
+
+    /// MQTT does not answer an acknowledgement, so a ping follows those of alarms.
+    fn acknowledge(&mut self, numbers: Vec<u16>, intake: &Intake) {
+        let alarms = Vec::from_iter(numbers.iter().filter_map(|it| intake.deliveries.get(*it)));
+        numbers.into_iter().for_each(|it| self.send(Packet::PubAck(PubAck::new(it, None))));
+        if !alarms.is_empty() {
+            self.ping(alarms);
+        }
     }
 
     async fn read(&mut self, mut inlet: impl AsyncRead + Unpin) -> Result<Infallible, Fault> {
@@ -138,7 +160,7 @@ impl Session<'_> {
             };
             if self.claim.is_connected() && pinged_at.elapsed() >= self.keep_alive / 2 {
                 pinged_at = Instant::now();
-                self.send(Packet::PingReq(PingReq));
+                self.ping(Vec::new());
             }
             let intake = &mut *self.intake.borrow_mut();
             if !self.claim.is_held(Instant::now()) {
@@ -147,7 +169,7 @@ impl Session<'_> {
             }
             let is_sure = self.claim.has_lasted(PROBATION, Instant::now());
             let released = self.window.release(intake, is_tick, is_sure).map_err(Fault::Final)?;
-            released.into_iter().for_each(|it| self.send(Packet::PubAck(PubAck::new(it, None))));
+            self.acknowledge(released, intake);
         }
     }
 
@@ -188,6 +210,11 @@ impl Session<'_> {
                 let serial = is_wanted.then(|| self.intake.borrow_mut().take(&mut message));
                 self.window.add(message, serial);
             }
+            Packet::PingResp(_) => {
+                for delivery in self.unanswered.pop_front().unwrap_or_default() {
+                    self.intake.borrow_mut().deliveries.forget(delivery);
+                }
+            }
             Packet::Disconnect(notice) => {
                 let cause = format!("the broker has closed it: {:?}", notice.reason_code);
                 let is_evicted = notice.reason_code == DisconnectReasonCode::SessionTakenOver;
@@ -215,6 +242,9 @@ impl Session<'_> {
                 return Err(Fault::Final(anyhow!(refusal)));
             }
             _ => return Err(Fault::Passing(refusal)),
+        }
+        if !session_present {
+            self.intake.borrow_mut().deliveries.forget_all();
         }
         let session = if session_present { "resuming its session" } else { "with a new session" };
         eprintln!("connected to the broker, {session}");

@@ -46,6 +46,8 @@ struct Held {
 
 pub(crate) struct Spool {
     folder: Option<PathBuf>,
+    /// The session's file for [`super::deliveries`].
+    pub deliveries: Option<PathBuf>,
     /// The default folder may be shared with a bridge to another cluster.
     is_named: bool,
     /// It holds the default folders, where a run with other flags may have left files.
@@ -70,12 +72,25 @@ pub(crate) fn state_folder() -> Option<PathBuf> {
 impl SpoolOptions {
     /// Nothing is created until a message needs it.
     pub(crate) fn open(&self, state: Option<PathBuf>, session: &str, owner: Owner) -> Spool {
-        let name = format!("{FOLDER_PREFIX}{:016x}", xxh3_64(session.as_bytes()));
-        let own = state.as_ref().map(|it| it.join(name));
+        let name = format!("{:016x}", xxh3_64(session.as_bytes()));
+        let own = state.as_ref().map(|it| it.join(format!("{FOLDER_PREFIX}{name}")));
         let folder = self.spool.clone().or(own).filter(|_| !self.no_spool);
         let (files, wanted, unreadable, count, open, is_failing) = Default::default();
         let is_named = self.spool.is_some();
-        Spool { folder, is_named, state, owner, files, wanted, unreadable, count, open, is_failing }
+        let deliveries = folder.as_ref().map(|it| it.join(format!("{name}.deliveries")));
+        Spool {
+            folder,
+            deliveries,
+            is_named,
+            state,
+            owner,
+            files,
+            wanted,
+            unreadable,
+            count,
+            open,
+            is_failing,
+        }
     }
 }
 

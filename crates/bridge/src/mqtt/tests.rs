@@ -381,28 +381,46 @@ async fn each_press_has_one_delivery_id_through_any_retries_cuts_and_restarts() 
             let urls: &[_] = if is_last || roll(2) == 0 { &["sound"] } else { &["full"] };
             let script = async |mut listener: Listener| {
                 for cuts_left in (0..=roll(3)).rev() {
+                    let is_sound = is_last && cuts_left == 0;
                     let mut peer = listener.accept(RESUMED).await;
-                    let again = Vec::from_iter(unacknowledged.iter().map(|it| (*it, true)));
-                    let new = Vec::from_iter((presses + 1..).take(roll(4) as usize));
-                    presses += new.len() as u16;
-                    unacknowledged.extend(&new);
-                    for (pkid, dup) in again.into_iter().chain(new.iter().map(|it| (*it, false))) {
-                        peer.socket.write_all(&press(pkid, dup, false)).await.unwrap();
+                    for &pkid in &unacknowledged {
+                        peer.socket.write_all(&press(pkid, true, false)).await.unwrap();
                     }
-                    let seconds = if is_last && cuts_left == 0 { 60 } else { roll(15) };
-                    for pkid in peer.acknowledged(seconds, Duration::ZERO).await {
-                        // An acknowledgement may be lost.
-                        unacknowledged.retain(|it| *it != pkid || roll(3) == 0);
+                    for _ in 0..roll(4) {
+                        // This broker uses each number again as soon as it may.
+                        let pkid = (1..).find(|it| !unacknowledged.contains(it)).unwrap();
+                        unacknowledged.insert(pkid);
+                        presses += 1;
+                        // A first try may be lost.
+                        if is_sound || roll(4) > 0 {
+                            peer.socket.write_all(&press(pkid, false, false)).await.unwrap();
+                        }
                     }
+                    let seconds = if is_sound { 60 } else { roll(15) };
+                    let mut on_the_way = Vec::new();
+                    let listen = async {
+                        loop {
+                            match peer.next().await.unwrap() {
+                                Packet::PubAck(it) => on_the_way.push(it.pkid),
+                                // The link fails, and the last acknowledgements are lost.
+                                Packet::PingReq(_) if !is_sound && roll(3) == 0 => break,
+                                Packet::PingReq(_) => {
+                                    unacknowledged.retain(|it| !on_the_way.contains(it));
+                                    on_the_way.clear();
+                                    peer.socket.write_all(&[0xd0, 0]).await.unwrap();
+                                }
+                                _ => {}
+                            }
+                        }
+                    };
+                    timeout(Duration::from_secs(seconds), listen).await.ok();
                     // Two quick cuts in a row would look like a rival for its client ID.
-                    if cuts_left > 0 {
-                        peer.acknowledged(11, Duration::ZERO).await;
-                    }
+                    sleep(if cuts_left > 0 { Duration::from_secs(11) } else { TICK }).await;
                 }
             };
             run_on(Cluster { urls, ..cluster.clone() }, Some(folder.path()), script).await.unwrap();
         }
-        assert_eq!(cluster.deliveries.lock().unwrap().len(), usize::from(presses), "seed {seed}");
+        assert_eq!(cluster.deliveries.lock().unwrap().len(), presses, "seed {seed}");
     }
 }
 
@@ -419,5 +437,33 @@ async fn a_number_that_is_used_again_is_a_new_press_and_a_retained_message_is_no
         };
         run_on(cluster.clone(), None, script).await.unwrap();
         assert_eq!(cluster.deliveries.lock().unwrap().len(), expected);
+    }
+}
+
+/// N501. Each run gets one press, whose acknowledgement the broker never confirms.
+#[tokio::test(start_paused = true)]
+async fn a_restarted_bridge_takes_a_press_for_new_unless_it_knows_better() {
+    let folder = tempfile::tempdir().unwrap();
+    let (sound, unwritable) = (Some(folder.path()), Some(Path::new("/dev/null/spool")));
+    let runs = [
+        (sound, ACCEPTED, false, 1),
+        (sound, RESUMED, true, 1),
+        (sound, RESUMED, false, 2),
+        (sound, RESUMED, true, 2),
+        (sound, ACCEPTED, true, 3),
+        (None, RESUMED, false, 4),
+        (None, RESUMED, true, 5),
+        (unwritable, RESUMED, false, 6),
+        (unwritable, RESUMED, true, 7),
+    ];
+    let cluster = Cluster { urls: &["sound"], ..Cluster::default() };
+    for (spool, answer, dup, expected) in runs {
+        let script = async |mut listener: Listener| {
+            let mut peer = listener.accept(answer).await;
+            peer.socket.write_all(&press(1, dup, false)).await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+        };
+        run_on(cluster.clone(), spool, script).await.unwrap();
+        assert_eq!(cluster.deliveries.lock().unwrap().len(), expected, "{spool:?}, dup {dup}");
     }
 }
