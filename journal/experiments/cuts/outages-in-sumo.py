@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Compares two builds on SUMO traffic in which a share of the trackers is out for 4 minutes in every 12.
 
-outage-in-truth.py FOLDER OLD NEW      FOLDER has the SUMO files and score.py
+outages-in-sumo.py FOLDER OLD NEW      FOLDER has the SUMO files and score.py
 """
 
 import gzip
@@ -13,22 +13,23 @@ import tempfile
 import zlib
 from collections import defaultdict
 from datetime import datetime
+from typing import Any
 
 folder, *builds = sys.argv[1:]
 sys.path.insert(0, folder)
-from score import score
+from score import score  # type: ignore[import-not-found]
 
 
-def read(name):
+def read(name: str) -> str:
     with gzip.open(f"{folder}/{name}", "rt") as file:
         return file.read()
 
 
-def is_out(share, vehicle, time):
+def is_out(share: float, vehicle: str, time: str) -> bool:
     return zlib.crc32(vehicle.encode()) % 100 < 100 * share and float(time) % 720 < 240
 
 
-def found(truth, rows):
+def found(truth: Any, rows: list[Any]) -> list[Any]:
     """For each true group, the first slice in which it is reported, if any."""
     reported = defaultdict(list)
     for row in rows:
@@ -49,7 +50,7 @@ def found(truth, rows):
 
 
 for share in map(float, os.environ.get("SHARES", "0 0.2 0.5").split()):
-    total = defaultdict(int)
+    total: dict[str, int] = defaultdict(int)
     for name in ("city", "motorway", "rural"):
         truth = json.loads(read(f"{name}.truth.json.gz"))
         for kind in ("mild", "harsh"):
