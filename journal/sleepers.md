@@ -60,6 +60,7 @@ None of these was built. Each fell on reading the store.
 
 ## What stays
 
+- A rest is one try at showing that a truck is inside. That failed by the fence ([N600](bugs/N600-sleeper-by-the-fence.md), fixed), and fails if its fixes disagree ([N601](bugs/N601-sleepers-last-fixes-disagree.md)).
 - A backlog that arrives after the plan does not take back the securing, though it may show that the truck had left before. The table has only its last position, and the safer answer is to raise `exit`.
 - A vehicle whose last fixes were in a file that was lost before the upgrade has no rest. Nothing then says that it exists.
 - The vehicle's page still searches history, since it looks back further than four days. No rule does.

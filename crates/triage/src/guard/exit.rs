@@ -93,7 +93,13 @@ impl Secured {
             self.0 = heir.map(|zone| Stay { zone: zone.clone(), place });
         }
         let mut possible = zones().filter(|zone| !scene.has_left_unheard(zone));
-        if let Some((zone, fix)) = possible.find_map(|it| Some((it, scene.within(it)?))) {
+        // It takes more to show that it is back, which ends an alert.
+        let is_secured = self.0.is_some();
+        let inside = |zone| match scene.within(zone) {
+            None if !is_secured => scene.asleep_in(zone),
+            within => within,
+        };
+        if let Some((zone, fix)) = possible.find_map(|it| Some((it, inside(it)?))) {
             let known = self.0.as_ref().filter(|it| it.zone == *zone).and_then(|it| it.place);
             if !known.is_some_and(|it| scene.holds(zone, it)) {
                 self.0 = Some(Stay { zone: zone.clone(), place: Some(fix.point) });

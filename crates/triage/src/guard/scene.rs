@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use convoy_core::{Fix, Millis, Point};
+use convoy_core::{Fix, Millis, Point, rest};
 
 use super::plan::{Corridor, Plan};
 use super::rule::Finding::{self, Broken, Kept};
@@ -145,6 +145,18 @@ impl<'a> Scene<'a> {
         }
         let mut inside = self.track.iter().rev().take_while(|it| self.holds(zone, it.point));
         inside.find(|it| last.time_ms - it.time_ms >= LEG_MS).copied()
+    }
+
+    /// One of its last fixes that is in a zone, if it has fallen silent with none of them clear of that.
+    /// Beside the fence noise puts some outside, and a sleeper sends no more to make up for those.
+    pub fn asleep_in(&self, zone: &str) -> Option<Fix> {
+        let silent_at_ms = rest::silent_at_ms(&self.round.settings, self.round.slice);
+        let is_near = |fix: &Fix| !self.is_clear_of(zone, fix.point);
+        if self.track.last()?.time_ms >= silent_at_ms || !self.last_few()?.iter().all(is_near) {
+            return None;
+        }
+        let mut near = self.track.iter().rev().take_while(|it| is_near(it));
+        near.find(|it| self.holds(zone, it.point)).copied()
     }
 
     /// Whether a late position shows that it has been out of a zone since its last fix.

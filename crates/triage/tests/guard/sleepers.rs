@@ -6,8 +6,8 @@ use convoy_core::{Fix, Millis, Settings, Slice, SliceEvents, Vehicle};
 use convoy_triage::{Conditions, Local, Rule};
 use rand::prelude::*;
 
-use super::securing;
 use super::stage::{Orders, Story, normal, place, way};
+use super::{YARD, securing};
 
 const TRUCKS: usize = 400;
 const DAY_MS: Millis = 86_400_000;
@@ -73,4 +73,28 @@ fn a_sleep_may_last_a_long_weekend() {
     let (local, stolen) = record(&mut StdRng::seed_from_u64(0), 4 * DAY_MS - 60_000);
     let planned = 4 * DAY_MS / 10_000 - 6;
     assert_eq!(Vec::from_iter(exits(local, planned, planned + 35).into_keys()), stolen);
+}
+
+/// How many trucks raise `exit` that sleep so far inside the yard's fence, get their plan, and are driven off.
+fn exits_from_the_fence(inside_m: f64) -> usize {
+    let mut random = StdRng::seed_from_u64(0);
+    let mut local = Local::new(&Settings::default(), -1);
+    for number in 1..=TRUCKS {
+        let every_ms = 1_000 * *[1, 5, 10, 30].choose(&mut random).unwrap();
+        for time_ms in (0..120_000).step_by(every_ms).chain((605_000..700_000).step_by(every_ms)) {
+            let east_m = if time_ms < 120_000 { f64::from(YARD[2]) - inside_m } else { 900.0 };
+            let point = place([east_m, 0.0].map(|m| m + 5.0 * normal(&mut random)));
+            let truck = format!("t{number:04}");
+            local.fixes.add(truck.as_bytes(), [(Fix::new(time_ms, point), time_ms)]);
+        }
+    }
+    exits(local, 60, 75).len()
+}
+
+/// Each fix has an error of 5 m. So one in 18 lies outside, and both of a slow tracker's one time in 330.
+#[test]
+fn a_truck_that_sleeps_by_the_fence_is_in_its_yard_though_a_last_fix_lies_outside() {
+    let raised = exits_from_the_fence(8.0);
+    assert!(raised >= TRUCKS * 99 / 100, "{raised}");
+    assert_eq!(exits_from_the_fence(-25.0), 0);
 }
