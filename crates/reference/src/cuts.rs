@@ -15,6 +15,8 @@ pub struct Member {
     pub place: Point,
     /// Whether it had moved in at most a quarter of the duration up to that slice.
     pub stood: bool,
+    /// Whether it had moved in at least half of that.
+    pub drove: bool,
     /// The first slice, from the cut's on, in which it had no segment.
     pub unheard_in: Option<Slice>,
 }
@@ -98,7 +100,8 @@ impl Present<'_> {
         unheard.retain(|it| self.place(it.number).is_none());
         let is_back = 2 * own.iter().filter(|it| it.unheard_in.is_some()).count() > own.len();
         if !is_back && unheard.len() < neighbours.len() {
-            unheard.retain(|it| it.unheard_in <= Some(cut.slice + self.settings.onset_slices()));
+            let onset_end = Some(cut.slice + self.settings.onset_slices());
+            unheard.retain(|it| it.drove || it.unheard_in <= onset_end);
         }
         if neighbours.is_empty() || 4 * unheard.len() < neighbours.len() {
             return false;

@@ -305,12 +305,13 @@ impl Reference {
         let from = self.earliest_seen_at(slice);
         let member = |&number: &usize| {
             let view = clean(settings, &self.fleet.view(settings, from, slice, number));
-            let stood = groups::moves(&self.history, number) <= self.history.len() / 4;
+            let moves = groups::moves(&self.history, number);
             let unheard_in = present.place(number).is_none().then_some(slice);
             Some(Member {
                 number,
                 place: place_at_start(settings, slice, &view)?,
-                stood,
+                stood: moves <= self.history.len() / 4,
+                drove: 2 * moves >= self.history.len(),
                 unheard_in,
             })
         };

@@ -54,6 +54,8 @@ enum Victims {
     Stretch,
     /// Each in its turn, as the crowd drives through a dead spot that is as long as the outage.
     Tunnel,
+    /// Those of one carrier, one after another in no order, within five minutes.
+    Trickle,
 }
 
 #[derive(Clone, Debug)]
@@ -139,7 +141,11 @@ impl Outage {
     /// How much later than the first a vehicle meets it.
     fn lag_s(&self, crowd: &Crowd, vehicle: usize) -> f64 {
         let back_m = (crowd.rank(vehicle) / crowd.lanes) as f64 * crowd.spacing_m;
-        if matches!(self.victims, Victims::Tunnel) { back_m / crowd.speed_mps } else { 0.0 }
+        match self.victims {
+            Victims::Scattered | Victims::Stretch => 0.0,
+            Victims::Tunnel => back_m / crowd.speed_mps,
+            Victims::Trickle => StdRng::seed_from_u64(vehicle as u64).random_range(0.0..300.0),
+        }
     }
 }
 
@@ -173,7 +179,7 @@ impl Case {
         let is_victim = |vehicle| match outage.victims {
             _ if vehicle < LEAVERS && self.leave_s.is_some() => false,
             Victims::Tunnel => true,
-            Victims::Scattered => rng.random_bool(outage.share),
+            Victims::Scattered | Victims::Trickle => rng.random_bool(outage.share),
             Victims::Stretch => (from..from + count).contains(&self.crowd.rank(vehicle)),
         };
         (0..size).map(is_victim).collect()
@@ -362,6 +368,34 @@ fn silence_makes_no_group_of_a_part_of_a_crowd() {
             if !ends_as(Ending::Silent) || ends_as(Ending::Dispersed) {
                 return Err(format!("it does not end as silent: {case:?}"));
             }
+        }
+        Ok(first_alert(&case.events_without_cuts()).is_some())
+    });
+}
+
+#[test]
+fn trackers_that_stop_one_after_another_make_no_convoy_of_a_part_of_a_column() {
+    try_all(20, |seed| {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut case = Case::new(seed);
+        case.crowd = Crowd {
+            size: rng.random_range(60..=150),
+            lanes: 1,
+            spacing_m: rng.random_range(25.0..45.0),
+            speed_mps: rng.random_range(8.0..25.0),
+            wave_m: 0.0,
+            ..case.crowd
+        };
+        let outage = case.outage.as_mut().unwrap();
+        outage.span_s.end = outage.span_s.start + rng.random_range(180.0..400.0);
+        outage.share = rng.random_range(0.05..0.5);
+        outage.victims = Victims::Trickle;
+        case.end_s = outage.span_s.end + 500.0;
+        if first_alert(&case.heard().events_without_cuts()).is_some() {
+            return Ok(false);
+        }
+        if let Some(slice) = first_alert(&case.events()) {
+            return Err(format!("an alert after {} slices: {case:?}", slice - slice_of(0.0)));
         }
         Ok(first_alert(&case.events_without_cuts()).is_some())
     });

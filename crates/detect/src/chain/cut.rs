@@ -263,11 +263,14 @@ fn is_in_doubt(
     if unheard.clone().count() == neighbours.len() {
         return true;
     }
-    // In any jam, trips end one by one, until a good part of an old cut is unheard. So only those that fell
-    // silent with the cut are missing, unless the set has itself just come through the same dead spot.
+    // In any jam, trips end one by one, until a good part of an old cut is unheard. So only those that were
+    // driving, or fell silent with the cut, are missing, unless the set has itself just come through the
+    // same dead spot.
     let is_back = 2 * own.iter().filter(|it| it.then.unheard_in.is_some()).count() > own.len();
     let onset_end = Some(slice + settings.onset_slices());
-    let missing = unheard.filter(|it| is_back || it.then.unheard_in <= onset_end).count();
+    let drove = |fellow: &Fellow| 2 * usize::from(fellow.then.moving) >= settings.duration_slices();
+    let is_missing = |it: &&Fellow| is_back || drove(it) || it.then.unheard_in <= onset_end;
+    let missing = unheard.filter(is_missing).count();
     DOUBTED_BY_ONE_IN * missing >= neighbours.len()
 }
 
