@@ -68,6 +68,21 @@ On SUMO as it is, all 582 are found, none later, and convoys' IDs fall from 855 
 | a fifth | 537 | 1 | 0 | 12, now 10 |
 | half | 473 | 2 | 2 | 13, now 11 |
 
+## Trackers that stop one after another
+
+An independent tester (a model) let 10 or 40% of a column of 100 fall silent at random times within five minutes (N580).
+A crowd in pieces lingers, and only a group that was found is cut. So those that fell silent over a minute after the last cut were not missing, and the pieces beside them seemed to have left.
+The trips that end in SUMO's gridlock are those of vehicles that stand. So a member that was driving at the cut is now missing, whenever it falls silent.
+
+| missing at any time | columns with a false group, of 384 (0.6.1: 308) | SUMO's true groups lost against step 7: as it is; a fifth out; half out |
+|---|---|---|
+| nobody, as in step 7 | 65 | |
+| with over 4 moving segments at the cut | 0 | 0; 1; 0 |
+| **with at least 9, as for a convoy's kind** | 0 | 0; 0; 0 |
+
+SUMO chose between those two. On seeds 1,000 to 1,399, the false groups and the delays of five that leave during an outage are as above.
+The test is `trackers_that_stop_one_after_another_*`. It failed on at least 12 of its 20 seeds, and passes 60 new ones.
+
 ## Cost
 
 Without cuts a shard sends 4 more bytes to each reducer. `scan --timings` ran on one thread, in the dev profile, three times alternately, on a busy machine. The input was 700 s of 60,000 vehicles, with a jam of 3,000 and a hot spot of 4,000.
