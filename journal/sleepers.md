@@ -70,4 +70,4 @@ None of these was built. Each fell on reading the store.
 The first form handed each pausing vehicle's plain fixes to the deferred work, at 32 bytes each. No test of the table saw what that costs. The fault scenarios `burst` and `swamped` did:
 when their flood of 100,000 vehicles stopped, every node grew by 170 to 220 MiB within two seconds. With 15 million fixes, `swamped` peaked at 805 MiB, against 494 for 0.6.1 and a limit of 768 (one run each, on a busy machine).
 
-The tracks now wait as differences, in a few bytes a fix. Working them into the table at once would take no memory, but would hold the shard's lock while an outage's vehicles are entered.
+The tracks now wait as differences, in a few bytes a fix, and the same scenario peaks at 527 MiB (one run). Working them into the table at once would take no memory, but would hold the shard's lock while an outage's vehicles are entered.
