@@ -1,5 +1,10 @@
 # Late repeats whose first copies have expired
 
+**This design was built, and undone within the hour.** A tester (a model) showed that it hides kept positions ([N650](bugs/N650-slow-sifting-hides-late-positions.md)). With one of three nodes down and a retention of 20 minutes,
+the sifting stopped, and 540 of about 1,900 late rows that repeated nothing left `export --late` early. That is worse than the repeat that it hides, so N118 is open.
+The wrong guess was that only a dead store would leave rows unjudged. The next try should show a row that it cannot judge, and go on sifting while a copy is down.
+The code and its tests are in [sifting-late-repeats.patch](experiments/sifting-late-repeats.patch).
+
 **The problem** ([N118](bugs/N118-expired-fix-comes-back.md)). A shard stores every late row, and an export hides the repeats by comparing them with the files that exist.
 Once retention had deleted the first copy, its repeat appeared in `export --late`, in a window that had been final. A tester showed it on 0.6.0. The model test in
 `node/tests/simulation/compaction/expired.rs` showed it on each of its four seeds, in rounds 4 to 7 of 14.

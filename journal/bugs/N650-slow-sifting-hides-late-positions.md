@@ -1,6 +1,6 @@
 # N650: with a node down, slow sifting hides late positions that repeat nothing
 
-State: open. It came with [the lists of repeats](../expired-repeats.md), so 0.6.1 does not have it.
+State: gone, since [the sifting](../expired-repeats.md) was undone. No release had it.
 
 **Shown by** an independent tester (a model), in two runs of two, with a clock 25 times as fast. It has not been run at real speed.
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use convoy_core::{Millis, Vehicle};
 use serde::{Deserialize, Serialize};
 
-use crate::{Fork, Lineage, Record, Sifting, Tombstones};
+use crate::{Fork, Lineage, Record, Tombstones};
 
 /// The first and the last instant of some data. For fixes, it goes by `received`.
 pub type Span = (Millis, Millis);
@@ -27,8 +27,6 @@ pub enum Kind {
     Pack,
     /// Like `Fixes`, of those that came after their slice had closed. Detection never reads them.
     Late,
-    /// Copies of those late fixes that repeat another. See [`crate::Repeats`].
-    Repeats,
 }
 
 /// No catalog is edited so often.
@@ -128,8 +126,6 @@ pub struct Catalog {
     /// Oldest first. Restores by releases up to 0.6.0 have none.
     #[serde(skip)]
     pub forks: Vec<Fork>,
-    #[serde(skip)]
-    pub sifting: Sifting,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,8 +141,6 @@ pub enum Edit {
     Restored(Lineage, Fork),
     /// Begins the empty catalog of a log whose every copy was lost, in a [life](Catalog::life) of this number.
     Anew(u64),
-    /// More late fixes have been sifted, and these are the repeats among them.
-    Sifted(Sifting, Option<Segment>),
 }
 
 impl Catalog {
@@ -171,11 +165,6 @@ impl Catalog {
             Edit::Restored(lineage, fork) => {
                 self.lineage = lineage;
                 self.forks.push(fork);
-            }
-            Edit::Sifted(sifting, repeats) => {
-                self.sifting = sifting;
-                // Theirs is the last kind.
-                self.segments.extend(repeats);
             }
             Edit::Anew(life) => self.version = self.version.max(life * VERSIONS_A_LIFE),
         }

@@ -6,8 +6,7 @@
 //! 1996): [`plan()`] picks them, and a [`Rewriter`] makes the new file. That has an [`Index`], through
 //! which one vehicle or one small file is read without the rest.
 //!
-//! A shard has two such series in its catalog: one of timely fixes, and one of late ones. A third
-//! lists the late ones that are [`Repeats`].
+//! A shard has two such series in its catalog: one of timely fixes, and one of late ones.
 
 mod catalog;
 mod index;
@@ -15,7 +14,6 @@ mod journal;
 mod late;
 mod plan;
 mod rewrite;
-mod sifting;
 
 pub use catalog::{Catalog, Edit, Erasure, Kind, Segment, Span, cover, overlaps};
 pub use index::{Damage, Entry, Index};
@@ -26,4 +24,3 @@ pub use journal::{
 pub use late::{BlockId, LATE_AGE_MS_MAX, Sieve, Tombstones, encode_late};
 pub use plan::{Limits, Policy, Task, plan};
 pub use rewrite::{Filter, Rewriter};
-pub use sifting::{Repeats, Sifting};

@@ -11,9 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Millis, Vehicle};
 use convoy_formats::archive::decode_block;
-use convoy_history::{
-    Catalog, Edit, Erasure, Filter, Kind, Policy, Repeats, Rewriter, Segment, Sifting, Task, plan,
-};
+use convoy_history::{Catalog, Edit, Erasure, Filter, Policy, Rewriter, Segment, Task, plan};
 use convoy_replica::{NodeId, Replica};
 use convoy_service::Charter;
 use futures::future::join_all;
@@ -64,7 +62,8 @@ enum Duty {
 }
 
 pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica) {
-    let mut compactor = Compactor::new(node, history, replica);
+    let mut compactor =
+        Compactor { node, history, replica, clean: Default::default(), unlisted: Vec::new() };
     let mut failures = 0;
     loop {
         let outcome =
@@ -88,41 +87,6 @@ fn bytes_of<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> u64 {
     segments.into_iter().map(|segment| segment.length).sum()
 }
 
-/// Lists the repeats that were found while the catalog was `seen`, and how far the search went.
-/// Returns false if another search or an erasure has come between.
-pub async fn note_sifted(
-    node: &HistoryNode,
-    history: &History,
-    replica: &Replica,
-    seen: &Catalog,
-    (sifting, repeats): (Sifting, Repeats),
-) -> Result<bool> {
-    let _editing = history.editing.lock().await;
-    let catalog = history.catalog();
-    if catalog.sifting != seen.sifting || catalog.erased != seen.erased {
-        return Ok(false);
-    }
-    let born = catalog.version + 1;
-    let mut segment = None;
-    if let Some((file, made)) = node.env.background.run(move || repeats.into_file(born)).await {
-        let _turn = node.merging.lock().await;
-        let room = Claim::new(node, made.length).map_err(unavailable)?;
-        let mut draft = history.folder.draft("merge", room).await.map_err(unavailable)?;
-        draft.append(file.into()).await.map_err(unavailable)?;
-        assert!(draft.finish(&made).await.map_err(unavailable)?, "it has the bytes that were made");
-        segment = Some(made);
-    }
-    let edit = Edit::Sifted(sifting, segment);
-    Compactor::new(node, history, replica).spread(&edit).await?;
-    commit(replica, catalog.version, edit).await
-}
-
-impl<'a> Compactor<'a> {
-    fn new(node: &'a HistoryNode, history: &'a History, replica: &'a Replica) -> Self {
-        Self { node, history, replica, clean: Default::default(), unlisted: Vec::new() }
-    }
-}
-
 impl Compactor<'_> {
     /// What is left to do while another copy leads.
     fn rest(&self) -> Result<bool> {
@@ -139,7 +103,6 @@ impl Compactor<'_> {
         if self.history.require_replayed(self.node).is_err() {
             return Ok(false);
         }
-        let _editing = self.history.editing.lock().await;
         let (catalog, policy) = (self.history.catalog(), self.policy(&charter).await);
         let mut outcome = Ok(false);
         for duty in [Duty::ListUpload, Duty::Tidy, Duty::Adopt, Duty::Erase] {
@@ -313,11 +276,8 @@ impl Compactor<'_> {
     async fn spread(&mut self, edit: &Edit) -> Result<()> {
         let segments = match edit {
             Edit::Adopt(segments) => segments.clone(),
-            Edit::Replace(_, Some(segment)) | Edit::Sifted(_, Some(segment)) => {
-                vec![segment.clone()]
-            }
+            Edit::Replace(_, Some(segment)) => vec![segment.clone()],
             Edit::Replace(_, None)
-            | Edit::Sifted(_, None)
             | Edit::Erase(_)
             | Edit::Erased
             | Edit::Lineage(_)
@@ -332,8 +292,7 @@ impl Compactor<'_> {
             match self.history.obtain_all(node, self.replica, one).await.map_err(unavailable)? {
                 Outcome::Here => stored.push(segment),
                 // It is listed all the same, so that the loss stays known and holds up nothing.
-                Outcome::Lost | Outcome::Unreadable
-                    if segment.index.is_none() && segment.kind != Kind::Repeats => {}
+                Outcome::Lost | Outcome::Unreadable if segment.index.is_none() => {}
                 _ => {
                     self.unlisted.clear();
                     return Err(unavailable(format!("{} cannot be read", segment.name)));

@@ -109,8 +109,6 @@ pub struct History {
     changed: Notify,
     /// Wakes compaction, to list an upload.
     uploaded: Notify,
-    /// Held from the making of a file until the edit that lists it, which any other edit would void.
-    editing: tokio::sync::Mutex<()>,
     /// Held while a file is being put in the folder.
     obtaining: tokio::sync::Mutex<()>,
     /// Cancelled when the copy ends. Its folder is then deleted, or passes to the next copy.
@@ -270,7 +268,6 @@ impl History {
             state: Mutex::default(),
             changed: Notify::new(),
             uploaded: Notify::new(),
-            editing: tokio::sync::Mutex::default(),
             obtaining: tokio::sync::Mutex::default(),
             stop,
             growth_bytes: node.growth_bytes.clone(),

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use convoy_core::{Millis, ReceivedBatch, ShardMaps, Vehicle};
 
 use convoy_formats::archive::{self, decode_block};
-use convoy_history::{Erasure, Filter, Kind, Segment, Sifting, Span, encode_late, overlaps};
+use convoy_history::{Erasure, Filter, Kind, Segment, Span, encode_late, overlaps};
 use convoy_net::{Address, Lane};
 use convoy_service::{ClusterStatus, ServiceError};
 use futures::future::BoxFuture;
@@ -159,9 +159,6 @@ pub struct Listing {
     /// The blocks of the fixes that are in no file yet.
     pub(super) unfiled: Vec<Bytes>,
     pub(super) unfiled_span_ms: Option<Span>,
-    /// For late fixes: how far they have been sifted, and the files that list the repeats.
-    pub(super) sifting: Sifting,
-    pub(super) repeats: Vec<Source>,
     /// Fixes from before this may be gone.
     expired_ms: Millis,
     /// How many erasures the shard had had, at least.
@@ -195,14 +192,7 @@ impl Call for ListEvidence {
         history.require_replayed(&node.histories)?;
         crate::ingest::leader::settle_until(&node.ingest, query.shard, query.window.end).await?;
         copy.replica.read_barrier().await?;
-        let catalog = history.catalog();
-        let (erased_count, sifting) = (catalog.erased.len(), catalog.sifting);
-        let is_needed = |it: &&Segment| {
-            (query.kind, it.kind) == (Kind::Late, Kind::Repeats)
-                && overlaps(it.span_ms, &query.window)
-        };
-        let repeats =
-            Vec::from_iter(catalog.segments.iter().filter(is_needed).cloned().map(Source::History));
+        let erased_count = history.catalog().erased.len();
         let look = |state: &State| {
             let ((sources, erasures), archive) = (query.sources(state, &history), &state.archive);
             let (unfiled_span_ms, expired_ms) =
@@ -212,8 +202,6 @@ impl Call for ListEvidence {
                 erasures,
                 unfiled: Vec::new(),
                 unfiled_span_ms,
-                sifting,
-                repeats: repeats.clone(),
                 expired_ms,
                 erased_count,
             }
@@ -388,28 +376,19 @@ fn ahead<T: Send + 'static>(
 }
 
 /// Lists the files that a query needs, and keeps them readable until the handle is dropped.
-pub(super) async fn list_present(
-    node: &Arc<ReadNode>,
-    query: Query,
-) -> Result<(Listing, AbortOnDropHandle<()>)> {
-    let group = node.log_of(query.shard)?;
-    let call = ListArchive(query);
-    let listing = node.call_group(group, &call, Bytes::new(), PATIENCE);
-    let listing = lost_logs::unless_lost(&node.cluster, group, listing).await?;
-    let names = listing.sources.iter().chain(&listing.repeats).map(Source::name).collect();
-    Ok((listing, AbortOnDropHandle::new(tokio::spawn(hold(node.histories.clone(), group, names)))))
-}
-
-/// [`list_present`], which fails if retention has taken any of what is to be `kept`.
 async fn list(
     node: &Arc<ReadNode>,
     query: Query,
     kept: &Range<Millis>,
     leases: &Leases,
 ) -> Result<(Listing, AbortOnDropHandle<()>)> {
-    let (listing, holding) = list_present(node, query).await?;
+    let group = node.log_of(query.shard)?;
+    let call = ListArchive(query);
+    let listing = node.call_group(group, &call, Bytes::new(), PATIENCE);
+    let listing = lost_logs::unless_lost(&node.cluster, group, listing).await?;
     lease::require_kept(&node.histories, kept, listing.expired_ms.max(leases.expired_ms()))?;
-    Ok((listing, holding))
+    let names = listing.sources.iter().map(Source::name).collect();
+    Ok((listing, AbortOnDropHandle::new(tokio::spawn(hold(node.histories.clone(), group, names)))))
 }
 
 /// [`read_shard`] for late fixes. What they may repeat is listed after them, so that none is missed.
@@ -428,8 +407,9 @@ async fn read_late(
         timely.push((shard, listing));
         holds.push(hold);
     }
+    let from_ms = kept.start.max(query.window.start);
     let screen = Screen::new(query.shard, asked, late.erased_count);
-    let reader = LateReader::new(node, query, kept.start, late, timely).await?;
+    let reader = LateReader::new(node, query, from_ms, late, timely).await?;
     let step = |(mut reader, holds): (LateReader, _)| {
         ahead(async move {
             let read = reader.next().await?.map(|it| std::future::ready(Ok(it)).boxed());

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use convoy_core::time::TIME_END_MS;
 use convoy_core::{Millis, ReceivedBatch, Vehicle};
 use convoy_formats::archive::{decode_block, last_vehicle};
-use convoy_history::{Entry, Erasure, Filter, Index, Kind, Sieve, Sifting, Span, overlaps};
+use convoy_history::{Entry, Erasure, Filter, Index, Kind, Sieve, Span, overlaps};
 use convoy_service::ServiceError;
 use futures::TryStreamExt;
 
@@ -28,26 +28,17 @@ pub async fn may_have_slipped_in(node: &ReadNode, vehicle: Vehicle, order_ms: Mi
     /// More than this node's clock and the shard's can differ by.
     const MARGIN_MS: Millis = 60_000;
     let first = async {
-        super::export::stream_rows(
+        super::export::stream(
             node.shared(),
             order_ms - MARGIN_MS..TIME_END_MS,
             Some(vehicle),
             Kind::Late,
-            false,
         )
         .await?
         .try_next()
         .await
     };
     !matches!(first.await, Ok(None))
-}
-
-/// The time from which on no copy of a fix has expired, if those that were received before
-/// `kept_from_ms` have. `None` while retention has deleted nothing.
-pub(super) fn whole_from_ms(node: &ReadNode, kept_from_ms: Millis) -> Result<Option<Millis>> {
-    let charter = node.known_charter()?;
-    let has_expired = kept_from_ms > charter.settings.start_of(charter.first_slice);
-    Ok(has_expired.then(|| kept_from_ms + charter.settings.ahead_ms_max))
 }
 
 /// A file whose blocks can be read one by one.
@@ -125,11 +116,6 @@ pub struct LateReader {
     erasures: Vec<Erasure>,
     /// The late files, and then the timely ones of each shard that has held these vehicles.
     series: Vec<Series>,
-    /// The lists of repeats.
-    repeats: Series,
-    sifting: Sifting,
-    /// See [`whole_from_ms`].
-    whole_from_ms: Option<Millis>,
     /// The late files that have been opened.
     files: BTreeMap<usize, Arc<File>>,
     /// The blocks that are still to be read, each with its file's number.
@@ -141,37 +127,24 @@ impl LateReader {
     /// retained files of its kind until the window's end.
     pub async fn new(
         node: Arc<ReadNode>,
-        mut query: Query,
+        query: Query,
         kept_from_ms: Millis,
-        mut late: Listing,
+        late: Listing,
         timely: Vec<(usize, Listing)>,
     ) -> Result<Self> {
-        let whole_from_ms = whole_from_ms(&node, kept_from_ms)?;
-        if whole_from_ms.is_some() {
-            // A late file may outlast the list of its expired repeats.
-            query.window.start = query.window.start.max(kept_from_ms);
-        }
         let whole = |shard, kind| Query {
             shard,
             kind,
             window: Millis::MIN..query.window.end,
             ..query.clone()
         };
-        let (erasures, sifting) = (late.erasures.clone(), late.sifting);
-        let sources = std::mem::take(&mut late.repeats);
-        let repeats = Series {
-            query: whole(query.shard, Kind::Repeats),
-            spans_ms: sources.iter().map(Source::span_ms).collect(),
-            sources,
-            unfiled: Vec::new(),
-            erasures: Vec::new(),
-        };
+        let erasures = late.erasures.clone();
         let late = Series::new(whole(query.shard, Kind::Late), late);
         let timely =
             timely.into_iter().map(|(shard, it)| Series::new(whole(shard, Kind::Fixes), it));
         let (mut files, mut unread) = (BTreeMap::new(), Vec::new());
         for (number, span_ms) in late.spans_ms.iter().enumerate() {
-            if overlaps(*span_ms, &(kept_from_ms.max(query.window.start)..query.window.end)) {
+            if overlaps(*span_ms, &(kept_from_ms..query.window.end)) {
                 let file = late.open(&node, number).await?;
                 let blocks = file.index().blocks(&query.window, query.vehicles.as_deref());
                 unread.extend(blocks.into_iter().map(|entry| (number, entry)));
@@ -180,31 +153,11 @@ impl LateReader {
         }
         unread.sort_by(|a, b| a.1.key.cmp(&b.1.key));
         let series = [late].into_iter().chain(timely).collect();
-        Ok(Self {
-            node,
-            query,
-            erasures,
-            series,
-            repeats,
-            sifting,
-            whole_from_ms,
-            files,
-            unread: unread.into(),
-        })
+        Ok(Self { node, query, erasures, series, files, unread: unread.into() })
     }
 
     /// The next fixes, or `None` after the last.
     pub async fn next(&mut self) -> Result<Option<Vec<ReceivedBatch>>> {
-        let Some(mut sieve) = self.next_sieve().await? else { return Ok(None) };
-        if let Some(whole_from_ms) = self.whole_from_ms {
-            sieve = self.strike_listed(sieve, whole_from_ms).await?;
-            sieve.strike_doubtful(self.sifting.doubted_from_ms(), whole_from_ms);
-        }
-        Ok(Some(self.node.env.background.run(move || sieve.into_batches()).await))
-    }
-
-    /// The next fixes, held against those that are still stored.
-    pub async fn next_sieve(&mut self) -> Result<Option<Sieve>> {
         let mut sieve = self.fill().await?;
         if sieve.is_empty() {
             return Ok(None);
@@ -218,32 +171,7 @@ impl LateReader {
                 }
             }
         }
-        Ok(Some(sieve))
-    }
-
-    /// Strikes out the repeats of fixes that may have expired.
-    async fn strike_listed(&self, mut sieve: Sieve, whole_from_ms: Millis) -> Result<Sieve> {
-        let vehicles = sieve.vehicles_in(&(Millis::MIN..=whole_from_ms), true);
-        for (number, span_ms) in self.repeats.spans_ms.iter().enumerate() {
-            if vehicles.is_empty() || !overlaps(*span_ms, &self.query.window) {
-                continue;
-            }
-            let file = self.repeats.open(&self.node, number).await?;
-            for run in runs(&file.index().blocks(&self.query.window, Some(&vehicles))) {
-                for block in file.read(run).await? {
-                    self.give_way().await;
-                    let strike = move || {
-                        sieve.strike_listed(
-                            &decode_block(&block).map_err(unavailable)?,
-                            whole_from_ms,
-                        );
-                        Result::Ok(sieve)
-                    };
-                    sieve = self.node.env.background.run(strike).await?;
-                }
-            }
-        }
-        Ok(sieve)
+        Ok(Some(self.node.env.background.run(move || sieve.into_batches()).await))
     }
 
     async fn give_way(&self) {
