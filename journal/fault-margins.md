@@ -45,3 +45,10 @@ These ran without the second fix, or without either:
 - `Leeway` for all of a node's peers at once might end the loop sooner. We did not build it: a few false deaths just before a zone is lost would then add 1.5 s to alerts that have 2.
 - A batch of late fixes starts a search for its shard's leader even when that is known, and timely batches wait for that search.
 - The first write after a resting leader is paused has not been looked at again.
+
+## Two failures in the first full run of cluster version 5
+
+- **`new-addresses-9` could not pick its third victim.** Status shows the cells of the last slice, and one still named the address that its owner had left a second before. The runner then failed to look it up.
+  It now picks only among members' present addresses. No limit, timing, workload or seed has changed.
+- **`five-copies-30` fell into [the loop of false deaths](bugs/late-peers-are-taken-for-dead.md)** for about 14 s, when two nodes were paused (K45, which is open). An alert took 13.3 s, against a limit of 2.
+  Run beside 0.6.1 at a load of 45, both passed, with 567 and 384 ms, and the new build took 8% more CPU (one run each). So it is not known whether the new version makes that loop likelier.

@@ -59,7 +59,9 @@ impl Lab {
             Role::CellOwner => status.cells.iter().map(|cell| &cell.owner).collect(),
         };
         let coordinator = status.coordinator.as_ref();
-        let others = holders.into_iter().filter(|holder| Some(*holder) != coordinator);
+        // The cells are those of the last slice, whose owners may have moved to other addresses since.
+        let is_member = |holder: &String| status.nodes.iter().any(|node| node.address == *holder);
+        let others = holders.into_iter().filter(|it| Some(*it) != coordinator && is_member(it));
         let address = others.choose(&mut self.dice).or(coordinator).context("no coordinator")?;
         self.node_at(address)
     }
