@@ -184,6 +184,7 @@ These are in the order in which they were taken. [Performance](../docs/performan
 
 | entry | subject |
 |---|---|
+| [cost-of-the-gate](cost-of-the-gate.md) | The fixes after 0.6.1, timed beside it at the brief's load. |
 | [baseline](baseline.md) | Version 0.1.0, which later versions are measured against. |
 | [memory](memory.md) | The allocator, and where a node's memory goes. |
 | [receipts-and-the-pool](receipts-and-the-pool.md) | A count of every resident byte, and encoding the archive from the tracks. |

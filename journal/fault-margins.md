@@ -49,6 +49,6 @@ These ran without the second fix, or without either:
 ## Two failures in the first full run of cluster version 5
 
 - **`new-addresses-9` could not pick its third victim.** Status shows the cells of the last slice, and one still named the address that its owner had left a second before. The runner then failed to look it up.
-  It now picks only among members' present addresses. No limit, timing, workload or seed has changed.
+  It now picks only among members' present addresses, and the scenario ends by requiring that every owner has one. No limit, timing, workload or seed has changed.
 - **`five-copies-30` fell into [the loop of false deaths](bugs/late-peers-are-taken-for-dead.md)** for about 14 s, when two nodes were paused (K45, which is open). An alert took 13.3 s, against a limit of 2.
-  Run beside 0.6.1 at a load of 45, both passed, with 567 and 384 ms, and the new build took 8% more CPU (one run each). So it is not known whether the new version makes that loop likelier.
+  Run beside 0.6.1 at a load of 45, both passed twice: with 567 and 677 ms, against 384 and 701. The new build took 8 and 13% more CPU. So it is not known whether the new version makes that loop likelier.

@@ -118,6 +118,12 @@ async fn new_addresses(lab: &mut Lab) -> Result<()> {
         })
         .await?;
     }
+    // The next slice's cells must name no former address.
+    eventually(PATIENCE, || async {
+        let status: Status = lab.recorder.nodes.status().await?;
+        status.cells.iter().try_for_each(|cell| lab.node_at(&cell.owner).map(drop))
+    })
+    .await?;
     lab.healthy().await?;
     judge_alerts(lab)
 }
