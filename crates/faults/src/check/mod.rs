@@ -21,12 +21,12 @@ use tokio::task::block_in_place;
 use tokio::time::timeout;
 
 use self::export::{Audit, HEADER};
-use self::reference::Reference;
+use self::reference::{Difference, Reference};
 use crate::http::eventually;
 use crate::promise::{ALERT_MS_MAX, Evidence, Promise, STALL_MS_MAX};
 use crate::record::Recorder;
 use crate::record::answer::Said;
-use crate::record::feed::{Feed, Place, Style};
+use crate::record::feed::{self, Feed, Place, Style};
 use crate::record::figures::{Figures, Margin};
 use crate::record::ledger::Ledger;
 
@@ -192,7 +192,8 @@ impl Checks {
         drop(ledger);
         let exported = started.elapsed();
         if let Some(difference) = block_in_place(|| reference.finish())? {
-            recorder.findings.add(Promise::Reference, || difference);
+            let text = describe_difference(recorder, node, difference).await;
+            recorder.findings.add(Promise::Reference, || text);
         }
         let more = started.elapsed() - exported;
         let remark = format!("exports took {exported:.0?}, and the reference {more:.0?} more");
@@ -280,6 +281,19 @@ impl Checks {
             }
         }
     }
+}
+
+/// Readers keep only the hashes of events, so the feed's is fetched again.
+async fn describe_difference(recorder: &Recorder, node: usize, difference: Difference) -> String {
+    let published = match difference.place {
+        Some(place) => match feed::event_at(recorder, node, place).await {
+            Ok(event) => format!("at {place:?} {event:.600}"),
+            Err(error) => format!("at {place:?} an event that cannot be read again ({error:#})"),
+        },
+        None => "no more".into(),
+    };
+    let expected = difference.expected.as_deref().unwrap_or("no more");
+    format!("the feed has {published}, and the reference has {expected:.600}")
 }
 
 fn take_ledger(recorder: &Recorder) -> Ledger {

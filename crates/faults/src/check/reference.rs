@@ -15,9 +15,18 @@ use crate::record::feed::Place;
 
 const LOG: &str = "log";
 
+/// Where the feed and the reference first part. Either may have ended there.
+#[derive(Debug, PartialEq)]
+pub struct Difference {
+    /// That of the feed's event.
+    pub place: Option<Place>,
+    /// The reference's event.
+    pub expected: Option<String>,
+}
+
 pub struct Reference {
     child: Child,
-    comparison: Option<JoinHandle<Result<Option<String>>>>,
+    comparison: Option<JoinHandle<Result<Option<Difference>>>>,
     folder: TempDir,
 }
 
@@ -50,7 +59,7 @@ impl Reference {
     }
 
     /// The first difference, if there is one.
-    pub fn finish(mut self) -> Result<Option<String>> {
+    pub fn finish(mut self) -> Result<Option<Difference>> {
         ensure!(self.child.wait()?.success(), self.complaint());
         let comparison = self.comparison.take().expect("it is finished once");
         comparison.join().map_err(|_| anyhow!("the comparison panicked"))?
@@ -69,16 +78,20 @@ impl Drop for Reference {
     }
 }
 
-fn first_difference(reference: impl BufRead, feed: &[(Place, u64)]) -> Result<Option<String>> {
-    let (mut feed, mut difference) = (feed.iter(), None);
+fn first_difference(reference: impl BufRead, feed: &[(Place, u64)]) -> Result<Option<Difference>> {
+    let mut feed = feed.iter();
+    let mut difference = None;
+    // It reads on after a difference, or the reference would never end.
     for line in reference.lines() {
-        let (line, event) = (line?, feed.next());
+        let line = line?;
+        let event = feed.next();
         if difference.is_none() && event.is_none_or(|(_, hash)| *hash != xxh3_64(line.as_bytes())) {
-            let place = event.map(|(place, _)| place);
-            difference = Some(format!("the feed's event {place:?} should be {line:.400}"));
+            let place = event.map(|(place, _)| *place);
+            difference = Some(Difference { place, expected: Some(line) });
         }
     }
-    Ok(difference.or(feed.next().map(|(place, _)| format!("the feed's event {place:?} is extra"))))
+    let extra = feed.next().map(|(place, _)| Difference { place: Some(*place), expected: None });
+    Ok(difference.or(extra))
 }
 
 #[cfg(test)]
@@ -88,8 +101,13 @@ mod tests {
     #[test]
     fn changed_missing_and_extra_events_differ() {
         let feed = [((1, 0), xxh3_64(b"a")), ((1, 1), xxh3_64(b"b"))];
-        let differs = |lines: &str| first_difference(lines.as_bytes(), &feed).unwrap().is_some();
-        assert!(!differs("a\nb\n"));
-        assert!(differs("a\nc\n") && differs("a\n") && differs("a\nb\nc\n"));
+        let difference = |lines: &str| first_difference(lines.as_bytes(), &feed).unwrap();
+        let at = |place, expected: Option<&str>| {
+            Some(Difference { place, expected: expected.map(String::from) })
+        };
+        assert_eq!(difference("a\nb\n"), None);
+        assert_eq!(difference("a\nc\n"), at(Some((1, 1)), Some("c")));
+        assert_eq!(difference("a\n"), at(Some((1, 1)), None));
+        assert_eq!(difference("a\nb\nc\n"), at(None, Some("c")));
     }
 }

@@ -81,11 +81,7 @@ impl Feed {
 
     /// Asks a node for the next page, and takes it in.
     pub async fn advance(&mut self, recorder: &Recorder, node: usize, style: Style) -> Result<()> {
-        let after = match self.cursor {
-            (slice, WHOLE) => slice.to_string(),
-            (slice, index) => format!("{slice}.{index}"),
-        };
-        let body = fetch(recorder, node, &after, style).await?;
+        let body = fetch(recorder, node, self.cursor, style).await?;
         let (url, findings) = (recorder.nodes.url(node), &recorder.findings);
         let latest_ms = recorder.clock.now_ms() + recorder.tolerance_ms;
         let published = self.take(&body, url, findings).inspect_err(|error| {
@@ -137,8 +133,20 @@ impl Feed {
     }
 }
 
+/// The text of one event.
+pub async fn event_at(recorder: &Recorder, node: usize, (slice, index): Place) -> Result<String> {
+    let before = index.checked_sub(1).map_or((slice - 1, WHOLE), |index| (slice, index));
+    let body = fetch(recorder, node, before, Style::SHORT).await?;
+    let page: Page = serde_json::from_slice(&body)?;
+    Ok(page.events.first().context("the page is empty")?.get().into())
+}
+
 /// Nothing is ever deleted in a run, so a node may refuse a cursor only for the moment.
-async fn fetch(recorder: &Recorder, node: usize, after: &str, style: Style) -> Result<Bytes> {
+async fn fetch(recorder: &Recorder, node: usize, cursor: Place, style: Style) -> Result<Bytes> {
+    let after = match cursor {
+        (slice, WHOLE) => slice.to_string(),
+        (slice, index) => format!("{slice}.{index}"),
+    };
     let path = format!("/v1/alerts?after={after}&warnings=true&wait=2&limit={}", style.limit);
     let request = recorder.nodes.request(Method::GET, node, &path).timeout(PAGE_TIMEOUT);
     let answer = request.header(header::ACCEPT_ENCODING, style.coding).send().await?;
