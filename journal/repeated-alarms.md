@@ -40,7 +40,7 @@ The time is not compared, because each copy of a row without one is dated by its
 | any of convoy's | a count from a random start | |
 | Kafka | topic, partition, offset and timestamp | |
 | `send` of a file | its first 4 KiB, and the alarm's number in it. A shorter file adds its time of writing | Path and time of writing page again when a log has grown. The row's bytes alone hide the press in a one-row file that is written anew each time. |
-| MQTT | a random one for each first delivery, which a `dup` with the same number, topic and payload takes over | Taking each `dup` for a copy hides a press whose first try was lost. The number alone hides presses on a broker that uses few numbers. |
+| MQTT | a new one for each first delivery, the same [in all bridges](#two-bridges-on-one-topic), which a `dup` with the same number, topic and payload takes over | Taking each `dup` for a copy hides a press whose first try was lost. The number alone hides presses on a broker that uses few numbers. |
 | a retained MQTT message | topic and payload, and the backlog's mark | Asking for the retain flag on live messages would give all of a stuck tracker's presses one ID. |
 | HTTP | `Idempotency-Key`, query and body | |
 
@@ -55,16 +55,47 @@ seeded test's first seed had 7 IDs for 13 presses.
 | Keep the counts on disk | A lost or missing file starts them again, and so hides presses. They also grow without bound. |
 | A random ID for each first delivery, kept by number for good | A lost file only pages twice. But a press whose first try was lost comes with `dup`, and takes the ID of the last one with its number. |
 | Forget the ID when the acknowledgement is sent | A lost acknowledgement is the usual cause of a redelivery, which would then page twice. |
-| **Forget it when a ping behind the acknowledgement is answered, or the session is new** | Chosen. Only [N640](bugs/N640-two-cuts-hide-an-identical-press.md) is left. |
+| **Forget it when a ping behind the acknowledgement is answered, or the session is new** | Chosen. It left [N640](#an-acknowledgement-that-nothing-confirms). |
 
 The file has a slot of 16 bytes for each number, so it is at most 1 MiB and needs no loading or compaction. A message with alarms costs two writes, without
 a sync. Any other costs a look into a map that is nearly always empty. No time was measured. A press may page twice after a restart without a writable spool,
 after a power cut, or if a broker crashes and forgets an acknowledgement.
 
+### An acknowledgement that nothing confirms
+
+If the ping's answer is lost, the ID stays, and could later be taken over by an identical press whose first try is lost ([N640](bugs/N640-two-cuts-hide-an-identical-press.md)).
+A resumed session now forgets each ID that has not come again by the first new message, or by the answer to the first timed ping. A broker that resends later than that causes a second page, never a missing one.
+
+With one cut, two histories give the same bytes on the wire: the acknowledgement was lost, or it arrived and the broker sent an identical press under the same number into the dead link.
+The second needs a broker that reuses numbers at once, and a press within the keep-alive of one that has just paged for that vehicle and place. The first is every cut in the middle of a delivery. So it is taken for a copy.
+
+## Two bridges on one topic
+
+Each bridge gave a message its own ID. Two paged twice for a press without a time, and for any press if one was over two minutes behind ([N572](bugs/N572-two-bridges-page-twice.md)).
+Nothing in one message is the same for two subscribers and different for two presses. But its place among its vehicle's messages is.
+
+| option (only the last was built) | why not, or why |
+|---|---|
+| Mark what waits after a stop as a backlog | It hides a stuck clock's second press from a lone bridge, and does nothing for a press without a time. |
+| Tell the ledger which bridge sent a row, and count the most that any has sent | A row has 22 bits for its ID. With 5 of them for the bridge, one pair in 32 would page twice for good. |
+| Let the bridges agree through the broker | They would need the right to publish, and a time limit for a dead one. |
+| Hash the bytes, and how often they have come | A new bridge starts at 0, and hides a press: N501 again. |
+| **The same, counted from an *anchor*, and only by a bridge that has had every message since** | Chosen. A lone bridge still never gives two presses one ID, and in doubt each makes up its own. |
+
+The anchor is the last credible time that the vehicle has told, which may be the press's own. Without one, it is the bridge's clock in steps of 10 s.
+Two bridges then differ if a step falls between their receipts: one press in a thousand if they are 10 ms apart, by arithmetic.
+
+It costs a table of 8 MiB, a write into it for each row, and a synced write for each group of messages with alarms. No time was measured. The file now appears at the first subscription,
+since a bridge that returns must know how far back its session goes. A bridge trusts a count that has gaps which MQTT does not report: the broker dropped a message, or a run with another spool took it.
+That hides a press only if the bytes and the anchor are the same, and no other bridge gets it.
+
+A request that retries only some rows under the same `Idempotency-Key` still gives them new IDs. It is the same input as a key that is used again for a new press, so it pages.
+
 ## Tests
 
 `any_copies_that_a_sender_makes_*` in `triage/tests/corpus/alarms.rs` has 300 seeds over five kinds of clock. `each_press_has_one_delivery_id_*`
-in the MQTT bridge has 40 seeds of cuts, restarts, spooling and reused numbers. Its IDs are random, so two collide in about one run of 1,500. `a_file_that_is_sent_again_*` runs `send`, a cluster and `verify`.
+in the MQTT bridge has 40 seeds of cuts, restarts, spooling and reused numbers. While the bridge drew its IDs at random, two of them shared their 22 bits in about one run of 1,500.
+It now makes them from its clock, which the test simulates, and four runs gave the same IDs. `a_file_that_is_sent_again_*` runs `send`, a cluster and `verify`.
 
 ## A wrong guess
 

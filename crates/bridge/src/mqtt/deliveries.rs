@@ -1,26 +1,30 @@
 //! Tells a message with alarms that the broker sends again from a new one with the same bytes.
 //!
 //! MQTT gives a message no ID, but it comes again under its packet number, with the flag `dup`. So each
-//! first delivery draws a random ID, which is kept under its number until the broker surely has the
+//! first delivery gets an ID, which is kept under its number until the broker surely has the
 //! acknowledgement. A `dup` that matches nothing is new too, since its first try may have been lost.
+//! Where it can be, the ID is the [one that other bridges give](super::sightings).
 //!
 //! The ID rides in the message's correlation data, which the bridge has no other use for, and so lasts
 //! in the spool.
 
-use std::collections::HashMap;
-use std::fs::{self, File};
-use std::hash::{BuildHasher, RandomState};
-use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
-use std::path::{Path, PathBuf};
+use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
 
-use bytes::Buf;
 use convoy_core::{Alarms, Fix};
+use convoy_formats::body::Parsed;
+use jiff::Timestamp;
 use rumqttc::v5::mqttbytes::v5::Publish;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::sightings::Sightings;
+use super::slots::SlotFile;
+use crate::BridgeOptions;
+
 const RETAINED: &[u8] = b"retained";
-const SLOT_BYTES: usize = 16;
+
+/// The wall clock, which tests replace.
+pub(crate) type Clock = Box<dyn Fn() -> Timestamp + Send>;
 
 /// A message that the broker may send again.
 #[derive(Clone, Copy, PartialEq)]
@@ -31,100 +35,120 @@ pub(crate) struct Delivery {
     id: u64,
 }
 
-impl Delivery {
-    fn offset(number: u16) -> u64 {
-        u64::from(number) * SLOT_BYTES as u64
-    }
-
-    fn read(path: &Path, number: u16) -> io::Result<Self> {
-        // A file that cannot be written may be out of date.
-        let file = File::options().read(true).write(true).open(path)?;
-        let mut slot = [0; SLOT_BYTES];
-        file.read_exact_at(&mut slot, Self::offset(number))?;
-        let mut rest = &slot[..];
-        Ok(Self { number, content: rest.get_u64_le(), id: rest.get_u64_le() })
-    }
-
-    /// It does not sync, which would hold up all messages. A power cut may so tell a press twice.
-    fn write(self, path: &Path) -> io::Result<()> {
-        let folder = path.parent().expect("it is in the spool's folder");
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        let file = File::options().write(true).create(true).truncate(false).open(path)?;
-        let slot = [self.content, self.id].map(u64::to_le_bytes);
-        file.write_all_at(slot.as_flattened(), Self::offset(self.number))
-    }
-}
-
 pub(crate) struct Deliveries {
     by_number: HashMap<u16, Delivery>,
-    /// The same for the next run, with a slot for each number.
-    path: Option<PathBuf>,
-    is_failing: bool,
+    /// The same for the next run. It is not synced, so a power cut may tell a press twice.
+    file: SlotFile<2>,
+    /// The numbers from earlier connections that this one has not brought again.
+    awaited: HashSet<u16>,
+    sightings: Sightings,
+    clock: Clock,
+    client_id: String,
+    /// How many IDs it has made up.
+    count: u64,
 }
 
 impl Deliveries {
-    pub fn new(path: Option<PathBuf>) -> Self {
-        Self { by_number: HashMap::new(), path, is_failing: false }
+    /// Its files are named `stem`, with their own extensions.
+    pub fn new(options: &BridgeOptions, stem: Option<PathBuf>, clock: Clock) -> Self {
+        let path = |extension| stem.as_ref().map(|it| it.with_extension(extension));
+        Self {
+            by_number: HashMap::new(),
+            file: SlotFile::new(path("deliveries")),
+            awaited: HashSet::new(),
+            sightings: Sightings::new(&options.topics, path("sightings")),
+            clock,
+            client_id: options.broker.client_id.clone(),
+            count: 0,
+        }
     }
 
-    /// Takes a message as it comes from the broker.
-    pub fn identify(&mut self, message: &mut Publish) {
-        let content = xxh3_64(&[&message.topic[..], b"\0", &message.payload].concat());
-        let source = match message.pkid {
-            // The broker sets this flag only on what it has kept from before the subscription.
-            _ if message.retain => Some([RETAINED, &content.to_le_bytes()].concat()),
-            // At QoS 0 nothing comes again.
-            0 => None,
-            number => {
-                let earlier = if message.dup { self.recall(number) } else { None };
-                let delivery = earlier.filter(|it| it.content == content).unwrap_or_else(|| {
-                    Delivery { number, content, id: RandomState::new().hash_one(number) }
-                });
-                self.by_number.insert(number, delivery);
-                self.store(delivery);
-                Some(delivery.id.to_string().into())
+    pub fn connect(&mut self, is_resumed: bool) {
+        if is_resumed {
+            for (number, [content, id]) in self.file.load() {
+                self.by_number.insert(number, Delivery { number, content, id });
             }
-        };
-        message.properties.get_or_insert_default().correlation_data = source.map(Into::into);
+        } else {
+            // A new session has nothing to send again.
+            self.by_number.clear();
+            self.file.clear();
+        }
+        self.awaited = self.by_number.keys().copied().collect();
+        self.sightings.connect(is_resumed, (self.clock)().as_millisecond());
     }
 
-    /// What this run has taken under a number, and not yet forgotten.
+    /// The broker has granted the filters.
+    pub fn subscribe(&mut self) {
+        self.sightings.subscribe((self.clock)().as_millisecond());
+    }
+
+    /// Takes each message as it comes from the broker, and gives one with alarms its [`source`].
+    pub fn identify(&mut self, message: &mut Publish, parsed: &Parsed) {
+        let now = (self.clock)();
+        if !message.retain {
+            self.sightings.note_times(parsed, now.as_millisecond());
+        }
+        if message.pkid != 0 && !message.dup {
+            self.end_resending();
+        }
+        let Some((vehicle, ..)) = parsed.to_send().find(|it| !it.1.alarms.is_empty()) else {
+            return;
+        };
+        let content = xxh3_64(&[&message.topic[..], b"\0", &message.payload].concat());
+        // The broker sets this flag only on what it has kept from before the subscription.
+        let source = if message.retain {
+            [RETAINED, &content.to_le_bytes()].concat()
+        } else {
+            let earlier = self.get(message.pkid).filter(|it| message.dup && it.content == content);
+            let id = earlier.map_or_else(|| self.new_id(content, vehicle, now), |it| it.id);
+            // At QoS 0 it has no number, and never comes again.
+            if message.pkid != 0 {
+                self.remember(Delivery { number: message.pkid, content, id });
+            }
+            id.to_string().into()
+        };
+        message.properties.get_or_insert_default().correlation_data = Some(source.into());
+    }
+
+    fn new_id(&mut self, content: u64, vehicle: &[u8], now: Timestamp) -> u64 {
+        self.sightings.name(content, vehicle, now.as_millisecond()).unwrap_or_else(|| {
+            self.count += 1;
+            xxh3_64(format!("{} {now} {}", self.client_id, self.count).as_bytes())
+        })
+    }
+
+    fn remember(&mut self, delivery: Delivery) {
+        self.awaited.remove(&delivery.number);
+        self.by_number.insert(delivery.number, delivery);
+        self.file.store(delivery.number, [delivery.content, delivery.id]);
+    }
+
+    /// What has been taken under a number, and not yet forgotten.
     pub fn get(&self, number: u16) -> Option<Delivery> {
         self.by_number.get(&number).copied()
-    }
-
-    fn recall(&self, number: u16) -> Option<Delivery> {
-        self.get(number).or_else(|| Delivery::read(self.path.as_ref()?, number).ok())
     }
 
     /// The broker has its acknowledgement, and may have used its number again since.
     pub fn forget(&mut self, delivery: Delivery) {
         if self.get(delivery.number) == Some(delivery) {
             self.by_number.remove(&delivery.number);
-            self.store(Delivery { content: 0, id: 0, ..delivery });
+            self.file.store(delivery.number, [0; 2]);
         }
     }
 
-    /// A new session has nothing to send again.
-    pub fn forget_all(&mut self) {
-        self.by_number.clear();
-        if let Some(path) = &self.path {
-            fs::remove_file(path).ok();
-        }
-    }
-
-    fn store(&mut self, delivery: Delivery) {
-        let Some(path) = &self.path else { return };
-        let written = delivery.write(path);
-        if let Err(error) = &written {
-            // The slot may still hold an earlier press, which would hide this one from the next run.
-            fs::remove_file(path).ok();
-            if !self.is_failing {
-                let path = path.display();
-                eprintln!("cannot write {path}: {error}; a restart may raise an alarm twice");
+    /// A resumed session begins with all that lacks an acknowledgement, so the broker has the others'.
+    /// Should it send one later still, that is told twice.
+    pub fn end_resending(&mut self) {
+        for number in std::mem::take(&mut self.awaited) {
+            if let Some(delivery) = self.get(number) {
+                self.forget(delivery);
             }
         }
-        self.is_failing = written.is_err();
+    }
+
+    /// It must come before any acknowledgement.
+    pub fn sync(&mut self) {
+        self.sightings.sync();
     }
 }
 

@@ -9,7 +9,7 @@ use rumqttc::v5::mqttbytes::v5::Publish;
 use tokio::sync::watch;
 
 use super::TopicOptions;
-use super::deliveries::{self, Deliveries};
+use super::deliveries::{self, Clock, Deliveries};
 use super::spool::{Segment, Spool};
 use crate::BridgeOptions;
 use crate::payload::{INDEX_BITS, PayloadOptions};
@@ -42,10 +42,16 @@ pub(crate) struct Intake {
 }
 
 impl Intake {
-    pub fn new(sender: Sender, options: &BridgeOptions, recorder: Recorder, spool: Spool) -> Self {
+    pub fn new(
+        sender: Sender,
+        options: &BridgeOptions,
+        recorder: Recorder,
+        spool: Spool,
+        clock: Clock,
+    ) -> Self {
         let (messages, count, rows, settled) = Default::default();
         let payload = options.payload.clone();
-        let deliveries = Deliveries::new(spool.deliveries.clone());
+        let deliveries = Deliveries::new(options, spool.session_stem.clone(), clock);
         Self { sender, recorder, payload, spool, deliveries, messages, count, rows, settled }
     }
 
@@ -69,9 +75,7 @@ impl Intake {
     /// Takes a message from the broker.
     pub fn take(&mut self, message: &mut Publish) -> Serial {
         let parsed = self.payload.read(&message.topic, &message.payload);
-        if parsed.has_alarms() {
-            self.deliveries.identify(message);
-        }
+        self.deliveries.identify(message, &parsed);
         self.add(message, parsed, None)
     }
 
@@ -112,6 +116,7 @@ impl Intake {
         if !self.rows.is_empty() {
             self.sender.add(std::mem::take(&mut self.rows))?;
         }
+        self.deliveries.sync();
         self.recorder.commit()?;
         self.spool.sweep();
         Ok(())

@@ -9,6 +9,8 @@ mod deliveries;
 mod intake;
 mod owner;
 mod session;
+mod sightings;
+mod slots;
 mod spool;
 mod topics;
 mod window;
@@ -26,6 +28,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub use topics::TopicOptions;
 
 use self::claim::Claim;
+use self::deliveries::Clock;
 use self::intake::Intake;
 use self::owner::Owner;
 use self::session::Fault;
@@ -43,6 +46,15 @@ pub struct Bridge {
 
 impl Bridge {
     pub fn new(options: BridgeOptions, broker: &url::Url, cluster: impl Transport) -> Result<Self> {
+        Self::with_clock(options, broker, cluster, Box::new(jiff::Timestamp::now))
+    }
+
+    fn with_clock(
+        options: BridgeOptions,
+        broker: &url::Url,
+        cluster: impl Transport,
+        clock: Clock,
+    ) -> Result<Self> {
         options.topics.check()?;
         let recorder = Recorder::open(options.refusals.as_deref())?;
         let owner = Owner::new(&options, broker, cluster.urls(), cluster.token());
@@ -52,7 +64,7 @@ impl Bridge {
         let (answered, receipts) = mpsc::unbounded_channel();
         let sender =
             Sender::observed(cluster, SendOptions::default(), move |it| _ = answered.send(it));
-        let intake = Intake::new(sender, &options, recorder, spool).into();
+        let intake = Intake::new(sender, &options, recorder, spool, clock).into();
         Ok(Self { options, intake, receipts: receipts.into() })
     }
 

@@ -104,8 +104,15 @@ struct Session<'a> {
     has_warned: bool,
     /// Counts the packets, but for the pings between them.
     sent: usize,
-    /// For each ping on its way, the deliveries whose acknowledgements its answer confirms.
-    unanswered: VecDeque<Vec<Delivery>>,
+    unanswered: VecDeque<Ping>,
+}
+
+/// What the answer to a ping shows, besides that the link lives.
+enum Ping {
+    /// The broker has the acknowledgements of these.
+    Behind(Vec<Delivery>),
+    /// The connection is seconds old, so the broker has sent again all that it will.
+    Timed,
 }
 
 impl Session<'_> {
@@ -113,13 +120,13 @@ impl Session<'_> {
         self.packets.send(packet).ok();
         self.sent += 1;
         if self.sent.is_multiple_of(PACKETS_A_PING) {
-            self.ping(Vec::new());
+            self.ping(Ping::Behind(Vec::new()));
         }
     }
 
-    fn ping(&mut self, acknowledged: Vec<Delivery>) {
+    fn ping(&mut self, ping: Ping) {
         self.packets.send(Packet::PingReq(PingReq)).ok();
-        self.unanswered.push_back(acknowledged);
+        self.unanswered.push_back(ping);
     }
 
     /// MQTT does not answer an acknowledgement, so a ping follows those of alarms.
@@ -127,7 +134,7 @@ impl Session<'_> {
         let alarms = Vec::from_iter(numbers.iter().filter_map(|it| intake.deliveries.get(*it)));
         numbers.into_iter().for_each(|it| self.send(Packet::PubAck(PubAck::new(it, None))));
         if !alarms.is_empty() {
-            self.ping(alarms);
+            self.ping(Ping::Behind(alarms));
         }
     }
 
@@ -160,7 +167,7 @@ impl Session<'_> {
             };
             if self.claim.is_connected() && pinged_at.elapsed() >= self.keep_alive / 2 {
                 pinged_at = Instant::now();
-                self.ping(Vec::new());
+                self.ping(Ping::Timed);
             }
             let intake = &mut *self.intake.borrow_mut();
             if !self.claim.is_held(Instant::now()) {
@@ -199,6 +206,7 @@ impl Session<'_> {
                         return Err(Fault::Final(error));
                     }
                 }
+                self.intake.borrow_mut().deliveries.subscribe();
                 eprintln!("subscribed to {}", Vec::from_iter(topics.wanted()).join(", "));
             }
             Packet::Publish(mut message) => {
@@ -211,8 +219,11 @@ impl Session<'_> {
                 self.window.add(message, serial);
             }
             Packet::PingResp(_) => {
-                for delivery in self.unanswered.pop_front().unwrap_or_default() {
-                    self.intake.borrow_mut().deliveries.forget(delivery);
+                let deliveries = &mut self.intake.borrow_mut().deliveries;
+                match self.unanswered.pop_front() {
+                    Some(Ping::Behind(all)) => all.into_iter().for_each(|it| deliveries.forget(it)),
+                    Some(Ping::Timed) => deliveries.end_resending(),
+                    None => {}
                 }
             }
             Packet::Disconnect(notice) => {
@@ -243,9 +254,7 @@ impl Session<'_> {
             }
             _ => return Err(Fault::Passing(refusal)),
         }
-        if !session_present {
-            self.intake.borrow_mut().deliveries.forget_all();
-        }
+        self.intake.borrow_mut().deliveries.connect(session_present);
         let session = if session_present { "resuming its session" } else { "with a new session" };
         eprintln!("connected to the broker, {session}");
         if let Some(properties) = properties {

@@ -46,8 +46,8 @@ struct Held {
 
 pub(crate) struct Spool {
     folder: Option<PathBuf>,
-    /// The session's file for [`super::deliveries`].
-    pub deliveries: Option<PathBuf>,
+    /// The session's files for [`super::deliveries`], without their extensions.
+    pub session_stem: Option<PathBuf>,
     /// The default folder may be shared with a bridge to another cluster.
     is_named: bool,
     /// It holds the default folders, where a run with other flags may have left files.
@@ -70,17 +70,16 @@ pub(crate) fn state_folder() -> Option<PathBuf> {
 }
 
 impl SpoolOptions {
-    /// Nothing is created until a message needs it.
     pub(crate) fn open(&self, state: Option<PathBuf>, session: &str, owner: Owner) -> Spool {
         let name = format!("{:016x}", xxh3_64(session.as_bytes()));
         let own = state.as_ref().map(|it| it.join(format!("{FOLDER_PREFIX}{name}")));
         let folder = self.spool.clone().or(own).filter(|_| !self.no_spool);
         let (files, wanted, unreadable, count, open, is_failing) = Default::default();
         let is_named = self.spool.is_some();
-        let deliveries = folder.as_ref().map(|it| it.join(format!("{name}.deliveries")));
+        let session_stem = folder.as_ref().map(|it| it.join(name));
         Spool {
             folder,
-            deliveries,
+            session_stem,
             is_named,
             state,
             owner,

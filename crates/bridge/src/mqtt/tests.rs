@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::BytesMut;
 use clap::Parser;
@@ -12,12 +12,15 @@ use convoy_service::stream::{Answer, BEAT, NodeState, Notice};
 use convoy_service::{Code, IngestAnswer, Refusal};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use jiff::Timestamp;
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::{Packet, Publish};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
+
+mod two_bridges;
 
 const ACCEPTED: &[u8] = &[0x20, 3, 0, 0, 0];
 const RESUMED: &[u8] = &[0x20, 3, 1, 0, 0];
@@ -32,9 +35,23 @@ struct Flags {
 #[derive(Clone, Default)]
 struct Cluster {
     urls: &'static [&'static str],
+    /// When the wall clock was first read.
+    began: Arc<OnceLock<Instant>>,
     saved: Arc<Mutex<BTreeSet<Vec<u8>>>>,
     /// Of each alarm that it has been sent, whatever it answered.
     deliveries: Arc<Mutex<BTreeSet<DeliveryId>>>,
+}
+
+impl Cluster {
+    /// The wall clock of the bridges and the trackers.
+    fn now(&self) -> Timestamp {
+        Timestamp::from_second(1_780_300_800).unwrap()
+            + self.began.get_or_init(Instant::now).elapsed()
+    }
+
+    fn pages(&self) -> usize {
+        self.deliveries.lock().unwrap().len()
+    }
 }
 
 impl Transport for Cluster {
@@ -43,7 +60,7 @@ impl Transport for Cluster {
     }
 
     fn dial(&self, _: usize, _: SendOptions, mut line: Line) -> BoxFuture<'static, ClientError> {
-        let (Self { urls, saved, deliveries }, mut frame) = (self.clone(), 0);
+        let (Self { urls, saved, deliveries, .. }, mut frame) = (self.clone(), 0);
         let serve = async move {
             if urls == ["down"] {
                 return ClientError::unanswered("down", "connection refused");
@@ -148,9 +165,20 @@ async fn run_on(
     script: impl AsyncFnOnce(Listener),
 ) -> Result<usize> {
     let spool = spool.map_or("--no-spool".into(), |it| format!("--spool={}", it.display()));
-    let flags = Flags::parse_from(["bridge", "--broker=mqtt://broker", "--topic=t", &spool]);
+    run_with(cluster, &["--topic=t", &spool], script).await
+}
+
+async fn run_with(
+    cluster: Cluster,
+    flags: &[&str],
+    script: impl AsyncFnOnce(Listener),
+) -> Result<usize> {
+    let flags = Flags::parse_from(["bridge", "--broker=mqtt://broker"].iter().chain(flags));
     let (dialled, sockets) = mpsc::unbounded_channel();
-    let bridge = Bridge::new(flags.options, &"mqtt://broker".parse()?, cluster.clone())?;
+    let world = cluster.clone();
+    let clock = Box::new(move || world.now());
+    let bridge =
+        Bridge::with_clock(flags.options, &"mqtt://broker".parse()?, cluster.clone(), clock)?;
     let dial = async || {
         let (near, far) = duplex(1 << 10);
         dialled.send(far).unwrap();
@@ -420,7 +448,7 @@ async fn each_press_has_one_delivery_id_through_any_retries_cuts_and_restarts() 
             };
             run_on(Cluster { urls, ..cluster.clone() }, Some(folder.path()), script).await.unwrap();
         }
-        assert_eq!(cluster.deliveries.lock().unwrap().len(), presses, "seed {seed}");
+        assert_eq!(cluster.pages(), presses, "seed {seed}");
     }
 }
 
@@ -436,7 +464,7 @@ async fn a_number_that_is_used_again_is_a_new_press_and_a_retained_message_is_no
             }
         };
         run_on(cluster.clone(), None, script).await.unwrap();
-        assert_eq!(cluster.deliveries.lock().unwrap().len(), expected);
+        assert_eq!(cluster.pages(), expected);
     }
 }
 
@@ -464,6 +492,28 @@ async fn a_restarted_bridge_takes_a_press_for_new_unless_it_knows_better() {
             sleep(Duration::from_secs(5)).await;
         };
         run_on(cluster.clone(), spool, script).await.unwrap();
-        assert_eq!(cluster.deliveries.lock().unwrap().len(), expected, "{spool:?}, dup {dup}");
+        assert_eq!(cluster.pages(), expected, "{spool:?}, dup {dup}");
+    }
+}
+
+/// N640. The broker has the first press's acknowledgement, but its answer to the ping is lost.
+#[tokio::test(start_paused = true)]
+async fn a_press_that_a_resumed_session_has_not_brought_again_hides_no_later_one() {
+    for (has_traffic, seconds) in [(true, 4), (false, 6)] {
+        let cluster = Cluster { urls: &["sound"], ..Cluster::default() };
+        let script = async |mut listener: Listener| {
+            let mut peer = listener.accept(ACCEPTED).await;
+            peer.socket.write_all(&press(1, false, false)).await.unwrap();
+            while !matches!(peer.next().await, Some(Packet::PubAck(_))) {}
+            peer = listener.accept(RESUMED).await;
+            peer.publish(has_traffic.then_some(2), "a").await;
+            peer.acknowledged(seconds, Duration::ZERO).await;
+            // The second press is sent into a link that has failed.
+            peer = listener.accept(RESUMED).await;
+            peer.socket.write_all(&press(1, true, false)).await.unwrap();
+            assert_eq!(peer.acknowledged(4, Duration::ZERO).await, [1]);
+        };
+        run_on(cluster.clone(), None, script).await.unwrap();
+        assert_eq!(cluster.pages(), 2, "traffic: {has_traffic}");
     }
 }
