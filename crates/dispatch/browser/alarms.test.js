@@ -22,9 +22,9 @@ const waiting = async (vehicle) =>
   (await cluster.ask("GET", `/v1/incidents?kind=guard&vehicle=${vehicle}`)).incidents[0];
 
 /** Returns once the board has it. @param {string} vehicle */
-async function press(vehicle) {
+async function press(vehicle, ageMs = 0) {
   const before = await waiting(vehicle);
-  const row = { vehicle, time: cluster.now(), lat: 50, lon: 8, alarm: "sos" };
+  const row = { vehicle, time: cluster.now() - ageMs, lat: 50, lon: 8, alarm: "sos" };
   await eventually("it is stored", async () => {
     return (await cluster.ask("POST", "/v1/positions", [row])).refused[0]?.status !== "retry";
   });
@@ -115,6 +115,17 @@ test("each press keeps its one time, on the page and in both exports", async () 
     events.map(([, at]) => at),
     times,
   );
+});
+
+test("the timeline has presses and actions in the order of their arrival", async () => {
+  await press("c", -20_000);
+  const { id } = (await waiting("c")) ?? assert.fail();
+  await cluster.ask("POST", `/v1/incidents/${id}/actions`, { state: "resolved" });
+  await press("c", 30_000);
+  await visit(`${url}/#/incident/${id}`);
+  await page.locator(".timeline").getByText("Raised again").waitFor();
+  const lines = await page.locator(".timeline li > div").allInnerTexts();
+  assert.match(lines.join("\n"), /^Raised again.*\(arrived late\)\nResolved.*\n.* detected$/);
 });
 
 test("a mute hides an SOS only if it names it, and its user has been warned", async () => {

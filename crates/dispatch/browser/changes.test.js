@@ -280,6 +280,58 @@ test("an import whose answer is lost is called unknown", async () => {
   assert(await outline("Unanswered"));
 });
 
+/** Clicks, and waits until the page calls the outcome unknown. @param {string} name */
+async function saveUnanswered(name) {
+  await click(name);
+  assert.match(await told(), /^It is unknown whether/);
+  await page.evaluate("document.getElementById('toast').hidden = true");
+}
+
+/** Clicks twice, and loses the first answer. @param {string} name @param {RegExp} path */
+async function saveTwice(name, path) {
+  await loseAnswer(path);
+  await saveUnanswered(name);
+  await click(name);
+}
+
+test("a new plan whose answer was lost is saved by the next try", async () => {
+  await beginPlan("nine", "unanswered");
+  await page.getByLabel("Longest stop").fill("5");
+  await saveTwice("Save plan", /\/v1\/plans\/unanswered$/);
+  assert.equal(await told(), "Plan saved");
+  assert.equal((await plans()).unanswered.stop_s_max, 300);
+});
+
+test("a save that never arrived is not repeated over a colleague's", async () => {
+  await beginPlan("nine", "contested");
+  await page.getByLabel("Longest stop").fill("5");
+  await page.route(/\/v1\/plans\/contested$/, (route) => route.abort(), { times: 1 });
+  await saveUnanswered("Save plan");
+  await cluster.ask("PUT", "/v1/plans/contested", { vehicles: ["ten"], stop_s_max: 600 });
+  await click("Save plan");
+  assert.match(await told(), /^Not saved: contested is the plan of ten/);
+  assert.deepEqual((await plans()).contested.vehicles, ["ten"]);
+});
+
+test("a zone's rename whose answer was lost is finished by the next try", async () => {
+  await redraw("Former", 0);
+  await openZone("Former");
+  await page.locator(".zones li", { hasText: "Former" }).getByText("Edit").click();
+  await page.getByLabel("Name", { exact: true }).fill("Latter");
+  await saveTwice("Save zone", /\/v1\/zones\/Former$/);
+  await page.getByRole("button", { name: "Draw a zone" }).waitFor();
+  assert(await outline("Latter"));
+});
+
+test("a new webhook whose answer was lost shows its secret at the next try", async () => {
+  await visit(`${url}/#/settings`);
+  await page.getByLabel("Name", { exact: true }).fill("unanswered");
+  await page.getByLabel("URL", { exact: true }).fill(`${url}/healthz`);
+  await saveTwice("Add webhook", /\/v1\/webhooks\/unanswered$/);
+  await page.getByText(/signing secret: whsec_/).waitFor();
+  await cluster.ask("DELETE", "/v1/webhooks/unanswered");
+});
+
 /** @returns {Promise<Mute[]>} */
 const mutes = async () => (await cluster.ask("GET", "/v1/mutes")).mutes;
 

@@ -65,7 +65,7 @@ export class Unanswered extends Error {
 }
 
 /** @typedef {Record<string, string | number | undefined>} Query */
-/** @typedef {{method?: string, query?: Query, body?: unknown, type?: string, timeoutMs?: number, key?: string, ifRules?: number, isLogged?: boolean, isRead?: boolean}} Options */
+/** @typedef {{method?: string, query?: Query, body?: unknown, type?: string, timeoutMs?: number, key?: string, ifRules?: number, isLogged?: boolean, isRead?: boolean, wish?: string}} Options */
 
 /** @param {string} node @param {string} path @param {Options} options */
 export async function once(
@@ -132,17 +132,20 @@ async function askAny(path, options) {
 /** Holds this tab's latest write and its key, if that got no answer. It outlasts a reload. */
 const UNANSWERED_KEY = "draft unanswered write";
 
+/** @returns {{write: string, key: string, wish?: string, ifRules?: number} | null} */
+const unanswered = () => JSON.parse(sessionStorage.getItem(UNANSWERED_KEY) ?? "null");
+
 /**
  * A write has a key, so that it is made once, also if its user repeats it for want of an answer.
  * If an earlier try has made it, the answer is empty.
  * @param {string} path @param {Options} [options]
  */
 export async function request(path, options = {}) {
-  const { method, query, body, isRead } = options;
+  const { method, query, body, isRead, wish, ifRules } = options;
   if (!method || isRead) return askAny(path, options);
   const content = body instanceof File ? [body.name, body.size, body.lastModified] : body;
   const write = JSON.stringify([method, path, query, content]);
-  const before = JSON.parse(sessionStorage.getItem(UNANSWERED_KEY) ?? "null");
+  const before = unanswered();
   const key =
     before?.write === write ? before.key : crypto.getRandomValues(new Uint32Array(4)).join("-");
   sessionStorage.removeItem(UNANSWERED_KEY);
@@ -150,7 +153,7 @@ export async function request(path, options = {}) {
     return await askAny(path, { ...options, key });
   } catch (error) {
     if (error instanceof Unanswered)
-      sessionStorage.setItem(UNANSWERED_KEY, JSON.stringify({ write, key }));
+      sessionStorage.setItem(UNANSWERED_KEY, JSON.stringify({ write, key, wish, ifRules }));
     throw error;
   }
 }
@@ -169,6 +172,9 @@ export const send = (method, path, body) => json(path, { method, body });
 
 const AMEND_TRIES = 8;
 
+/** Whether a write was refused because the rules have changed. @param {unknown} error */
+const isOutdated = (error) => error instanceof Refusal && error.status === 412;
+
 /**
  * Runs a job with the rules' version, and again if its write is refused because they have changed.
  * @template T @param {(ifRules: number) => Promise<T>} job
@@ -178,7 +184,7 @@ export async function withRules(job) {
     try {
       return await job(await get("/console/rules-version"));
     } catch (error) {
-      if (!(error instanceof Refusal && error.status === 412) || tries === AMEND_TRIES) throw error;
+      if (!isOutdated(error) || tries === AMEND_TRIES) throw error;
     }
   }
 }
@@ -187,12 +193,26 @@ export async function withRules(job) {
  * Saves a change that depends on how the zones, webhooks or settings stand. `plan` reads them, and
  * is run again if somebody changes them before its request is made.
  * @param {() => Promise<[method: string, path: string, body: unknown]>} plan
+ * @param {unknown} [typed] all that its user has entered, if `plan` would take this very change for a
+ * colleague's. If it got no answer, the same request is then sent again, without a new plan.
  */
-export const amend = (plan) =>
-  withRules(async (ifRules) => {
+export async function amend(plan, typed) {
+  const wish = typed === undefined ? undefined : JSON.stringify([location.hash, typed]);
+  const before = unanswered();
+  if (wish && before?.wish === wish) {
+    const [method, path, , body] = JSON.parse(before.write);
+    try {
+      // With the version that its plan saw, it cannot be made over a colleague's change.
+      return await json(path, { method, body, wish, ifRules: before.ifRules });
+    } catch (error) {
+      if (!isOutdated(error)) throw error;
+    }
+  }
+  return withRules(async (ifRules) => {
     const [method, path, body] = await plan();
-    return json(path, { method, body, ifRules });
+    return json(path, { method, body, wish, ifRules });
   });
+}
 
 /** @param {unknown} a @param {unknown} b */
 export const isSame = (a, b) => JSON.stringify(a) === JSON.stringify(b);

@@ -88,18 +88,20 @@ export class Edit {
    * Saves the edited fields. It fails if a colleague has given one of them another value, and says
    * which, so that saving again replaces it knowingly.
    * @param {(edited: Values, saved: Saved) => [method: string, path: string, body: unknown]} request
+   * @param {string} [newName] of the record, if it is a new one
    * @returns {Promise<Values>} all the values, as they now are
    */
-  async save(request) {
+  async save(request, newName) {
     const typed = Object.entries(valuesOf(this.#bindings));
     const edited = typed.filter(([name, value]) => !isSame(value, this.#untouched[name]));
-    let all = {};
-    await amend(async () => {
+    let all = Object.fromEntries(typed);
+    const plan = async () => {
       const saved = await this.#fetch();
       this.#refuseClashes(edited, saved);
       all = { ...saved, ...Object.fromEntries(edited) };
       return request(Object.fromEntries(edited), saved);
-    });
+    };
+    await amend(plan, newName ? [newName, typed] : undefined);
     this.#saves += 1;
     edited.forEach(([name, value]) => this.#settle(name, value, value));
     this.take(all);

@@ -160,7 +160,7 @@ type Happening =
 interface Detail {
   summary: Summary;
   members: string[];
-  timeline: { at: string; what: Happening }[];
+  timeline: { at: string; what: Happening; after_action?: number }[];
   abridged: boolean;
   actions: Action[];
   corridors?: { left: (Corridor & { plan: string })[]; withheld: boolean };

@@ -5,6 +5,7 @@ use convoy_triage::ledger::Press;
 
 use super::incident::{Happening, Incident, Names};
 use super::query::TimelineEntry;
+use crate::actions::Action;
 use crate::input::stamp;
 
 /// Its presses, and whether the first is among them. Releases up to 0.6.1 stored only the latest's time.
@@ -30,9 +31,19 @@ pub fn is_abridged(incident: &Incident) -> bool {
     }
 }
 
-/// Any incident's timeline, in which each press is an entry at its own time.
+/// How many alarms an incident told of once a listed press was in. Those that are not listed follow the first.
+fn alarms_through(incident: &Incident, presses: &[Press], index: usize, has_first: bool) -> u32 {
+    let count = |presses: &[Press]| presses.iter().flat_map(|it| it.alarms.each()).count() as u32;
+    match index == 0 && has_first {
+        true => count(&presses[..1]),
+        false => incident.alarms().saturating_sub(count(&presses[index + 1..])),
+    }
+}
+
+/// Any incident's timeline, in which each press is an entry at its own time, in the order of their arrival.
 pub fn timeline(
     incident: &Incident,
+    actions: &[Action],
     of_slice: impl Fn(&(Slice, Happening)) -> TimelineEntry,
 ) -> Vec<TimelineEntry> {
     let (presses, has_first) = listed(incident);
@@ -41,7 +52,7 @@ pub fn timeline(
         // An earlier release has stored the time of only the latest press.
         let last = timeline.iter_mut().rfind(|it| !matches!(it.what, Happening::Ended { .. }));
         if let Some((last, time_ms)) = last.zip(latest_ms(incident)) {
-            last.at = stamp(time_ms);
+            *last = TimelineEntry::dated(stamp(time_ms), last.what.clone(), actions);
         }
         return timeline;
     }
@@ -50,7 +61,15 @@ pub fn timeline(
             true => Happening::Started { kind: incident.kind, size: 1, from: Names::default() },
             false => Happening::Alarm { explanation: press.words() },
         };
-        TimelineEntry { at: stamp(press.time_ms), what }
+        let at = stamp(press.time_ms);
+        let count = alarms_through(incident, &presses, index, has_first);
+        // Release 0.6.0 did not record how many alarms an action covered.
+        let is_before = |it: &&Action| if it.alarms == 0 { it.at < at } else { it.alarms < count };
+        TimelineEntry {
+            at,
+            what,
+            after_action: actions.iter().rfind(is_before).map(|it| it.number),
+        }
     };
     let start = incident.timeline.front().filter(|_| !has_first);
     let end = incident.timeline.back().filter(|it| matches!(it.1, Happening::Ended { .. }));

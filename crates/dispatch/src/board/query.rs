@@ -198,6 +198,17 @@ pub struct TimelineEntry {
     #[schema(value_type = String)]
     pub at: Timestamp,
     pub what: Happening,
+    /// The `number` of the latest action that came before it. Times do not tell, since an alarm may arrive late.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub after_action: Option<u64>,
+}
+
+impl TimelineEntry {
+    /// One that follows the actions which are older.
+    pub(super) fn dated(at: Timestamp, what: Happening, actions: &[Action]) -> Self {
+        let after_action = actions.iter().rfind(|it| it.at < at).map(|it| it.number);
+        Self { at, what, after_action }
+    }
 }
 
 #[derive(Serialize, ToSchema)]
@@ -400,9 +411,8 @@ impl Board {
 
     /// Describes an incident, which need not be on the board.
     pub fn detail(&self, id: &IncidentId, incident: &Incident, actions: &[Action]) -> Detail {
-        let entry = |(slice, what): &(Slice, Happening)| TimelineEntry {
-            at: stamp(self.settings.end_of(*slice)),
-            what: what.clone(),
+        let entry = |(slice, what): &(Slice, Happening)| {
+            TimelineEntry::dated(stamp(self.settings.end_of(*slice)), what.clone(), actions)
         };
         let published = self.published.max(incident.raised.0).max(id.born);
         // Triage may be behind, and end one of its own alerts before the published slice.
@@ -412,7 +422,7 @@ impl Board {
             corridors: None,
             summary: self.summary(id, incident, actions),
             members: incident.vehicles.iter().take(MEMBERS_MAX).cloned().collect(),
-            timeline: presses::timeline(incident, entry),
+            timeline: presses::timeline(incident, actions, entry),
             abridged: presses::is_abridged(incident),
             actions: actions[actions.len().saturating_sub(ACTIONS_MAX)..].to_vec(),
             published,

@@ -175,7 +175,7 @@ impl Replay {
         let mut write = |row: [&str; 9]| out.write_record(row).expect("a vector has room");
         let id = inert(&self.detail.summary.id);
         write(["incident", "record", "time", "vehicle", "lat", "lon", "what", "by", "note"]);
-        for TimelineEntry { at, what } in &self.detail.timeline {
+        for TimelineEntry { at, what, .. } in &self.detail.timeline {
             let (at, name) = (at.to_string(), word(json!(what)["type"].take()));
             write([&id, "event", &at, "", "", "", &name, "", &inert(&self.cause(what))]);
             let Happening::Changed { joined, left, .. } = what else { continue };

@@ -96,27 +96,43 @@ function tell(what) {
   }
 }
 
-/** Newest first. @param {Detail} detail */
+/** The latest to arrive first. @param {Detail} detail */
 function timeline({ timeline, actions, abridged }) {
-  const events = timeline.map(({ at, what }) => ({
-    at: Date.parse(at),
-    tone: "",
-    words: tell(what),
-  }));
+  let place = 0;
+  const events = timeline.map(({ at, what, after_action = 0 }) => {
+    place = Math.max(place, after_action);
+    return {
+      at: Date.parse(at),
+      place,
+      isAlarm: what.type === "alarm",
+      tone: "",
+      words: tell(what),
+    };
+  });
   const said = actions.filter(({ note, note_only }) => note || !note_only);
-  const deeds = said.map(({ at, state, by, note, note_only }) => {
+  const deeds = said.map(({ number: place, at, state, by, note, note_only }) => {
     const deed = note_only ? "Note" : DEEDS[state];
     return {
       at: Date.parse(at),
+      place,
+      isAlarm: false,
       tone: "deed",
       words: [`${deed} by ${by}`, note && h("blockquote", {}, note)],
     };
   });
-  const entries = [...events, ...deeds].sort((a, b) => a.at - b.at).reverse();
+  // The sort is stable, so an action stays before the events that follow it.
+  const entries = [...deeds, ...events].sort((a, b) => a.place - b.place);
+  const lines = entries.map(({ at, isAlarm, tone, words }, index) => {
+    const isLate = isAlarm && entries.slice(0, index).some((earlier) => earlier.at > at);
+    return h(
+      "li",
+      tone,
+      h("time", {}, clock(at)),
+      h("div", {}, words, isLate && " (arrived late)"),
+    );
+  });
   return [
-    ...entries.map(({ at, tone, words }) =>
-      h("li", tone, h("time", {}, clock(at)), h("div", {}, words)),
-    ),
+    ...lines.reverse(),
     abridged && h("li", "quiet", "Some events are left out. The alert feed has them all."),
   ];
 }

@@ -180,15 +180,19 @@ export class OutlineEditor {
         throw new Error(`Not saved: there is a zone named ${name}.`);
     };
     if (work.old && work.old !== name) {
-      await amend(() => checkOld().then(() => ["PATCH", zonePath(work.old), { name }]));
+      await amend(
+        () => checkOld().then(() => ["PATCH", zonePath(work.old), { name }]),
+        [work.old, name],
+      );
       work.old = name;
       this.#work.save();
     }
     const coordinates = [[...corners, ...corners.slice(0, 1)].map(unproject)];
     const check = work.old ? checkOld : checkNew;
     if (isReshaped)
-      await amend(() =>
-        check().then(() => ["PUT", zonePath(name), { type: "Polygon", coordinates }]),
+      await amend(
+        () => check().then(() => ["PUT", zonePath(name), { type: "Polygon", coordinates }]),
+        [name, coordinates],
       );
     this.#begin("", "", []);
   }

@@ -137,7 +137,8 @@ export function planForm(vehicle, map, listed, onSaved) {
   const save = async () => {
     const id = name.value.trim();
     let agreed = "";
-    await edit.save((edited, saved) => {
+    /** @type {Parameters<typeof edit.save>[0]} */
+    const request = (edited, saved) => {
       const plan = { ...saved, ...edited };
       if (!plan.route && edited.width_m)
         throw new Error("Not saved: a width needs a route. Click it on the map.");
@@ -157,7 +158,8 @@ export function planForm(vehicle, map, listed, onSaved) {
         agreed = question;
       }
       return ["PUT", planPath(id), plan];
-    });
+    };
+    await edit.save(request, opened ? undefined : id);
     close();
     await onSaved(id);
   };

@@ -198,7 +198,7 @@ function addingForm(signal, onAdded) {
       if ((await savedWebhooks()).some((webhook) => webhook.name === name))
         throw new Error(`There is a webhook named ${name}. Edit that, or choose another name.`);
       return ["PUT", webhookPath(name), body];
-    });
+    }, [name, body]);
     // The answer that had the secret may have been lost.
     const { secret } = answer ?? (await send("PATCH", webhookPath(name), {}));
     forget();
