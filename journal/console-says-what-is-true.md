@@ -81,3 +81,15 @@ The cost was measured on release 0.6.1, where one tag switches triage on. Two lo
 | 3 | 42.0 | 39.0 | 214 | 301 |
 
 So it takes 55 to 90 MiB, and about 3 s of CPU in 300, which is within the noise of these runs. Larger fleets were not measured.
+
+## Order and repeats (N610, N611)
+
+**A timeline sorted by time** put a late press before the Resolve that it undid, and a press from a fast clock after the Resolve that covered it.
+The first idea was to store each press's arrival. That still misorders a press that arrives just before a Resolve and reaches the board just after it.
+But each action already records how many alarms it covered, and that count is what makes the alert New again. The timeline now goes by it, so the two cannot disagree, and no stored form has changed.
+*Raised* stays the time of the press that came last, since that is the one which raised it. Its line says that it arrived late.
+
+**A form that checks for a clash before it writes** met its own first try. Taking an equal saved value for one's own would need a comparison in each form, and the node fills in fields such as a plan's `from`.
+So when the same input is saved again, the page first repeats the unanswered request as it was. The node knows its key if it was made. If it was not, it is made only at the version of the rules that the check saw, and otherwise the form checks afresh.
+
+The browser tests of the timeline, a plan, a rename and a webhook failed before the change.

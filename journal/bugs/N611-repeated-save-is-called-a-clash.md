@@ -1,6 +1,6 @@
 # N611: a repeated save clashes with its own first try
 
-State: open
+State: fixed. See [console-says-what-is-true](../console-says-what-is-true.md#order-and-repeats-n610-n611).
 
 **Found by** an independent tester (a model), in Chromium. It was not tried on 0.6.1.
 
@@ -8,4 +8,4 @@ State: open
 
 It says "Not saved: run is the plan of s1", though that is the plan which the first try saved. A zone's rename likewise gives "has been renamed or deleted meanwhile". Nothing is lost or made twice.
 
-**Cause.** These forms look for a clash before they write, so the repeat never reaches the node, which would know it by its `Idempotency-Key`. The form for a new webhook has the same check. No fix has been tried.
+**Cause.** These forms look for a clash before they write, so the repeat never reaches the node, which would know it by its `Idempotency-Key`. The form for a new webhook has the same check.
