@@ -101,6 +101,7 @@ impl Call for FindLull {
     type Reply = Option<Lull>;
 
     async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<Option<Lull>> {
+        node.await_first_reports().await?;
         let control = node.control.leading()?;
         // An entry that is not applied yet may be in a cut already.
         control.propose(&Command::Barrier, &[]).await?;

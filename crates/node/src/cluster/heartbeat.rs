@@ -12,7 +12,7 @@ use convoy_replica::{GroupId, NodeId, REST_PERIOD};
 use convoy_service::{ClusterVersion, Health};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::ClusterNode;
 use super::founding::Hello;
@@ -113,6 +113,7 @@ impl Call for Heartbeat {
         }
         let (view, state) = (node.view()?, control.replica.state());
         let topology = &view.topology;
+        node.in_office_since(state.term);
         let postmark = Postmark { term: state.term, uptime: node.started.elapsed() };
         // One that waited in a cut link may tell of copies that have since been lost.
         let counted = self.postmark.is_some_and(|echo| {
@@ -147,6 +148,28 @@ impl Call for Heartbeat {
 }
 
 impl ClusterNode {
+    fn in_office_since(&self, term: u64) -> Instant {
+        let mut took_office = self.took_office.lock();
+        took_office.take_if(|(noted, _)| *noted != term);
+        took_office.get_or_insert((term, Instant::now())).1
+    }
+
+    /// Waits until a missing heartbeat means that its node is down. A new coordinator begins with none.
+    pub(crate) async fn await_first_reports(&self) -> Result<()> {
+        loop {
+            let (term, view) = (self.control.leading()?.replica.state().term, self.view()?);
+            if self.in_office_since(term).elapsed() >= age_max(&view) {
+                return Ok(());
+            }
+            let reports = self.fresh_reports();
+            let members = view.topology.by_address();
+            if members.iter().all(|(at, id)| reports.contains_key(id) || self.is_down(at)) {
+                return Ok(());
+            }
+            sleep(heartbeat_interval(&view) / 10).await;
+        }
+    }
+
     /// The nodes that have lately told the coordinator that they are slow.
     pub(crate) fn slow_nodes(&self) -> BTreeSet<Address> {
         let Ok(view) = self.view() else { return BTreeSet::new() };

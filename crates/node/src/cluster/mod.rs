@@ -76,6 +76,8 @@ pub struct ClusterNode {
     joining: tokio::sync::Mutex<()>,
     /// What the nodes last told this one, while it is the coordinator.
     reports: Mutex<heartbeat::Reports>,
+    /// The last term in which this node was the coordinator, and when it noticed that.
+    took_office: Mutex<Option<(u64, tokio::time::Instant)>>,
     patches: Mutex<patches::Patches>,
     sightings: Mutex<whereabouts::Sightings>,
     /// Tells of a new one.
@@ -105,6 +107,7 @@ impl ClusterNode {
             inviter: Default::default(),
             joining: Default::default(),
             reports: Default::default(),
+            took_office: Default::default(),
             patches: Default::default(),
             sightings: Default::default(),
             sighting: Default::default(),

@@ -31,6 +31,7 @@ impl Call for ReadStatus {
     type Reply = ClusterStatus;
 
     async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<ClusterStatus> {
+        node.cluster.await_first_reports().await?;
         let control = node.control.leading()?;
         // After a pause, another coordinator may have answered orders.
         control.replica.confirm_lead().await?;

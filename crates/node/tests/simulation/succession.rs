@@ -1,5 +1,6 @@
-//! What a change of coordinator costs a large cluster (K26).
+//! What a change of coordinator shows in status, and what it costs a large cluster (K26).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use convoy_net::Timing;
@@ -38,6 +39,35 @@ fn the_next_coordinator_stays_when_the_dead_ones_copy_is_replaced() {
             assert_eq!(cluster.coordinator(), Some(heir));
         }
         assert!(Cluster::is_redundant(&cluster.until("it answers", |_| true).await));
+    });
+}
+
+#[test]
+fn a_new_coordinator_calls_no_living_node_down() {
+    run_all(0..4, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        // By then the lead has gone to the preferred node.
+        sleep(seconds(25.0)).await;
+        let first = cluster.coordinator().unwrap();
+        let witness = cluster.node((first + 1) % 3).unwrap();
+        let watch = async |span: f64| {
+            let end = Instant::now() + seconds(span);
+            let mut down = BTreeSet::new();
+            while Instant::now() < end {
+                let nodes = witness.status().await.into_iter().flat_map(|it| it.nodes);
+                down.extend(nodes.filter(|it| !it.up).map(|it| it.address));
+                sleep(seconds(0.02)).await;
+            }
+            down
+        };
+        cluster.crash(first);
+        assert_eq!(watch(3.0).await, BTreeSet::from([cluster.servers[first].address.clone()]));
+
+        cluster.start(first).await;
+        cluster.heal().await;
+        assert_ne!(cluster.coordinator(), Some(first));
+        assert_eq!(watch(25.0).await, BTreeSet::new());
+        assert_eq!(cluster.coordinator(), Some(first), "the lead has returned meanwhile");
     });
 }
 
