@@ -60,7 +60,7 @@ None of these was built. Each fell on reading the store.
 
 ## What stays
 
-- A rest is one try at showing that a truck is inside. That failed by the fence ([N600](bugs/N600-sleeper-by-the-fence.md), fixed), and fails if its fixes disagree ([N601](bugs/N601-sleepers-last-fixes-disagree.md)).
+- A rest is one try at showing that a truck is inside. That failed by the fence ([N600](bugs/N600-sleeper-by-the-fence.md), fixed), and if its fixes disagreed ([N601](bugs/N601-sleepers-last-fixes-disagree.md), fixed below).
 - A backlog that arrives after the plan does not take back the securing, though it may show that the truck had left before. The table has only its last position, and the safer answer is to raise `exit`.
 - A vehicle whose last fixes were in a file that was lost before the upgrade has no rest. Nothing then says that it exists.
 - The vehicle's page still searches history, since it looks back further than four days. No rule does.
@@ -71,3 +71,14 @@ The first form handed each pausing vehicle's plain fixes to the deferred work, a
 when their flood of 100,000 vehicles stopped, every node grew by 170 to 220 MiB within two seconds. With 15 million fixes, `swamped` peaked at 805 MiB, against 494 for 0.6.1 and a limit of 768 (one run each, on a busy machine).
 
 The tracks now wait as differences, in a few bytes a fix, and the same scenario peaks at 527 MiB (one run). Working them into the table at once would take no memory, but would hold the shard's lock while an outage's vehicles are entered.
+
+## Last fixes that disagree
+
+When only some of a sleeper's last fixes are in the yard, it is in one of two places, and no fix comes to tell which. So the guard now decides when it wakes (`Scene::slept_in`),
+with one more fix in hand. That needs no new state. It was inside unless it wakes at the place outside, had plainly driven off, or cannot have got in from where it stood.
+Only a real sleep counts: a tracker of 60 s is silent after every fix, and one wild fix would otherwise secure any truck that passes a yard.
+
+A third fix in each rest was tried, and **failed**: a shard remembers only 30 to 40 s before a sleeper's last fix when it notes the rest, so a slow tracker has no third.
+
+**The cost.** Take a slow tracker that is parked outside, whose wild fix falls into the yard just before the sleep, and that wakes far away. It now raises `exit`.
+Its fixes are the same as those of a truck that was stolen from the yard, and trucks with such a plan sleep inside far more often than beside it.

@@ -1,6 +1,6 @@
 # N601: a sleeper whose last two fixes disagree is not secured
 
-State: open.
+State: fixed. See [the sleepers' entry](../sleepers.md#last-fixes-that-disagree).
 
 **Found by** an independent tester (a model). Release 0.6.1 has it too.
 
@@ -13,5 +13,4 @@ The first with a wild last fix, and the second, also showed on a cluster.
 
 **Cause.** To be inside takes two fixes that span 8 s, so that one wild fix raises nothing. Only the last ones are tried, and a slow tracker's [rest](../sleepers.md) has only two.
 
-**What could be done.** A wild fix before the last could be told from an arrival if a rest kept a third fix, which changes the shards' table. A slow tracker's wild last fix looks like a truck that has just driven out.
-A single fix inside looks like a wild one, but the track that leads to the gate, or a stated speed of zero, speaks for it. None of this was tried.
+**Tests.** `a_sleeper_is_in_its_yard_*` and `a_truck_that_drives_in_*`, which both failed before.

@@ -4,15 +4,68 @@
 
 use std::collections::BTreeSet;
 
-use convoy_core::{Fix, Millis, Vehicle, rest};
+use convoy_core::{Fix, Millis, Point, Vehicle, rest};
 
 use super::Guard;
-use super::scene::Scene;
+use super::crossing::speed_mps;
+use super::scene::{Scene, WILD_MS};
+use super::track::is_jerk;
 use crate::machine::Round;
 use crate::state::{State, walk};
 
 /// One that was heard this lately has gone dark. One that was not has been left somewhere.
 const DARK_WITHIN_MS: Millis = 3_600_000;
+/// A silence is a sleep once it has lasted this long, and three of the tracker's intervals.
+const SLEEP_MS: Millis = 120_000;
+/// Two sound fixes of one place are at most this far apart.
+const SAME_PLACE_M: f64 = 2.0 * Fix::USUAL_ERROR_M as f64;
+/// A reflection throws a fix about this far at most.
+const THROWN_M: f64 = 300.0;
+/// No truck gathers speed faster.
+const PULL_MPS2: f64 = 1.5;
+
+/// The end of a silence.
+#[derive(Clone, Copy)]
+pub struct Waking {
+    pub fix: Fix,
+    /// Where its guard last saw it stand, unless it has driven on since.
+    pub stood_at: Option<Point>,
+}
+
+/// Whether a truck can have driven on from the end of a track to a later fix.
+fn can_reach(track: &[Fix], fix: &Fix) -> bool {
+    let [.., before, last] = track else { return true };
+    let span_s = (fix.time_ms - last.time_ms) as f64 / 1e3;
+    let mean_mps = speed_mps(before, last) + PULL_MPS2 * span_s / 2.0;
+    !is_jerk(last, fix) && last.point.distance_m(fix.point) <= SAME_PLACE_M + mean_mps * span_s
+}
+
+impl Scene<'_> {
+    /// A fix in a zone, of a vehicle that wakes from a sleep before which only some of its last fixes were
+    /// there. One of them was wild, or it had only just driven in. No more fixes came to tell.
+    pub(super) fn slept_in(&self, zone: &str) -> Option<Fix> {
+        let Waking { fix: waking, stood_at } = self.waking?;
+        let (few, [before, last]) = (self.last_few()?, self.last_two()?);
+        if waking.time_ms - last.time_ms < SLEEP_MS.max(3 * (last.time_ms - before.time_ms)) {
+            return None;
+        }
+        let is_inside = |fix: &Fix| self.holds(zone, fix.point);
+        let is_outside = |fix: &Fix| self.is_clear_of(zone, fix.point);
+        let inside = *few.iter().rfind(|it| is_inside(it))?;
+        let wakes_at = |fix: &Fix| fix.point.distance_m(waking.point) <= SAME_PLACE_M;
+        let was_parked_outside = few.iter().any(|it| is_outside(it) && wakes_at(it));
+        let has_driven_off =
+            inside.point.distance_m(last.point) > THROWN_M && !is_jerk(&inside, &last);
+        if was_parked_outside || has_driven_off {
+            return None;
+        }
+        let (approach, since) = self.track.split_at(self.track.iter().position(is_inside)?);
+        let began_inside = approach.is_empty() && stood_at.is_none_or(|it| self.holds(zone, it));
+        let has_stayed = began_inside || inside.time_ms - since[0].time_ms >= WILD_MS;
+        let has_arrived = !is_outside(&last) && can_reach(approach, &since[0]);
+        (has_stayed || has_arrived).then_some(inside)
+    }
+}
 
 impl Guard {
     /// Whether it has fallen silent, in no zone that a plan has secured so far.

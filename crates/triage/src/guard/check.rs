@@ -7,6 +7,7 @@ use convoy_core::evidence::Evidence;
 use convoy_core::{Fix, Millis, Vehicle};
 
 use super::accuracy::Leaving;
+use super::asleep::Waking;
 use super::dark::DARK_MS_DEFAULT;
 use super::rule::Finding::{self, Broken, IfLonely, Kept};
 use super::rule::Rule;
@@ -112,7 +113,8 @@ impl Guard {
         let (judged, mut entry) = (track.partition_point(|it| it.time_ms < start_ms), None);
         for (count, fix) in (1..).zip(track).skip(judged) {
             let scene = Scene { now_ms: fix.time_ms, track: &track[..count], ..*end };
-            self.secure_where_it_was(&Scene { track: &track[..count - 1], ..scene }, rest);
+            let waking = Some(Waking { fix: *fix, stood_at: self.trace.stand.map(|it| it.point) });
+            self.secure_where_it_was(&Scene { track: &track[..count - 1], waking, ..scene }, rest);
             self.take_fix(&scene, found);
             self.visits.leave(&scene);
             entry = entry.or(self.visits.enter(&scene, &near));

@@ -96,7 +96,7 @@ impl Secured {
         // It takes more to show that it is back, which ends an alert.
         let is_secured = self.0.is_some();
         let inside = |zone| match scene.within(zone) {
-            None if !is_secured => scene.asleep_in(zone),
+            None if !is_secured => scene.asleep_in(zone).or_else(|| scene.slept_in(zone)),
             within => within,
         };
         if let Some((zone, fix)) = possible.find_map(|it| Some((it, inside(it)?))) {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use convoy_core::{Fix, Millis, Point, rest};
 
+use super::asleep::Waking;
 use super::plan::{Corridor, Plan};
 use super::rule::Finding::{self, Broken, Kept};
 use super::rule::graver;
@@ -33,6 +34,8 @@ pub struct Scene<'a> {
     pub track: &'a [Fix],
     /// Its latest late position, if it was silent.
     pub late: Option<&'a Fix>,
+    /// Only while the silence after that track is judged.
+    pub waking: Option<Waking>,
 }
 
 /// A place, and four that are so far from it.
@@ -44,7 +47,8 @@ fn around(place: Point, away_m: f64) -> impl Iterator<Item = Point> {
 impl<'a> Scene<'a> {
     /// With all its plans, at the end of the slice.
     pub fn new(round: &'a Round, orders: &'a Orders, track: &'a [Fix]) -> Self {
-        Self { round, orders, with_declared: true, now_ms: round.end_ms(), track, late: None }
+        let now_ms = round.end_ms();
+        Self { round, orders, with_declared: true, now_ms, track, late: None, waking: None }
     }
 
     /// The same fixes under the rules of another instant.

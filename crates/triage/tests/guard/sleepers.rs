@@ -98,3 +98,62 @@ fn a_truck_that_sleeps_by_the_fence_is_in_its_yard_though_a_last_fix_lies_outsid
     assert!(raised >= TRUCKS * 99 / 100, "{raised}");
     assert_eq!(exits_from_the_fence(-25.0), 0);
 }
+
+/// How many trucks raise `exit` whose trackers report so often from where `east_m` puts them, so many
+/// fixes before their last; and that wake at `woke_m`. The plan comes before the sleep, and during it.
+fn exits_after(every_s: Millis, east_m: impl Fn(Millis) -> f64, woke_m: f64) -> [usize; 2] {
+    [0, 100].map(|planned| {
+        let (mut random, mut local) =
+            (StdRng::seed_from_u64(0), Local::new(&Settings::default(), -1));
+        for number in 1..=10 {
+            let off_ms = 300_000 + 1_000 * number;
+            let before =
+                (0..300 / every_s).rev().map(|n| (off_ms - 1_000 * every_s * n, east_m(n)));
+            let after = (0..=120 / every_s).map(|n| (1_200_000 + 1_000 * every_s * n, woke_m));
+            for (time_ms, east_m) in before.chain(after) {
+                let point = place([east_m, 0.0].map(|m| m + 3.0 * normal(&mut random)));
+                let truck = format!("t{number:04}");
+                local.fixes.add(truck.as_bytes(), [(Fix::new(time_ms, point), time_ms)]);
+            }
+        }
+        exits(local, planned, 140).len()
+    })
+}
+
+#[test]
+fn a_sleeper_is_in_its_yard_though_one_of_its_last_two_fixes_is_wild() {
+    for (every_s, wild) in [1, 5, 30, 60].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let east_m = |n| if n == wild { 360.0 } else { 100.0 };
+        assert_eq!(exits_after(every_s, east_m, 3_000.0), [10; 2], "{every_s} s, fix {wild}");
+        assert_eq!(exits_after(every_s, east_m, 100.0), [0; 2], "{every_s} s, fix {wild}");
+    }
+}
+
+#[test]
+fn a_truck_that_drives_in_and_is_switched_off_at_once_is_in_its_yard() {
+    for (every_s, inside) in [(1, 6), (5, 1), (5, 2), (30, 1), (60, 1)] {
+        let step_m = 8.0 * every_s as f64;
+        let east_m = |n| 195.0 + step_m * (n + 1 - inside) as f64;
+        assert_eq!(exits_after(every_s, east_m, 3_000.0), [10; 2], "{every_s} s, {inside} inside");
+    }
+}
+
+#[test]
+fn a_wild_fix_in_the_yard_does_not_secure_a_truck_that_sleeps_outside() {
+    for (every_s, wild) in [1, 5, 30, 60].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let east_m = |n| if n == wild { 100.0 } else { 360.0 };
+        assert_eq!(exits_after(every_s, east_m, 360.0), [0; 2], "{every_s} s, fix {wild}");
+        // Of a slow tracker, a last fix inside looks like an arrival, and a rest has only two.
+        let [before, during] = exits_after(every_s, east_m, 3_000.0);
+        assert!(before == 0 || (every_s >= 30 && wild == 0), "{every_s} s, fix {wild}");
+        assert!(during == 0 || every_s >= 30, "{every_s} s, fix {wild}");
+    }
+}
+
+#[test]
+fn a_truck_that_had_driven_off_before_its_sleep_and_its_plan_raises_no_exit() {
+    for every_s in [5, 30, 60] {
+        let east_m = |n| (900.0 - 15.0 * (every_s * n) as f64).max(100.0);
+        assert_eq!(exits_after(every_s, east_m, 3_000.0)[1], 0, "{every_s} s");
+    }
+}
