@@ -36,6 +36,26 @@ A tracker stopped between its last fix and the one that it then missed. `outage.
 
 One that is jammed within half a minute of an outage, and among its victims, has sent what they have. It waits with them.
 
+## A short outage
+
+The rule compared those that were silent *in one slice*. After an outage of a minute the fast trackers are back before the slow ones are missed,
+so no slice saw a majority ([N582](bugs/N582-short-outage-of-mixed-trackers-raises-silences.md)). And a slow victim whose last fix came a few seconds after a fast
+one's counted as having gone on, though a carrier does not lose all its trackers in one instant.
+
+The test cuts 90 of 150 trucks off within 20 s, for 50 to 110 s, with six mixes of trackers from 5 to 90 s.
+
+| rule | outages that raised a silence |
+|---|---|
+| before | 56 of 100, up to 41 silences each |
+| a tracker that is back counts by the gap in its latest fixes; with over 20 stopped, a fix within half a minute of the start decides nothing | 5 of 100, all with trackers of 90 s |
+| and that gap is kept for 220 s, in a table of its own | 0 of 300 |
+
+The second row's rule at first made a lone truck in another region wait two slices, for its slow neighbours. So one with no stopped neighbour is still counted
+the old way. Of 300 lone trucks, all 150 in another region then came in the same slice as before. Two of the 150 among the victims came one and two slices later: each was
+jammed 61 s after the outage began.
+
+Not built: comparing only trackers of a like rate. It decides sooner, but takes 21 jammed trucks among a thousand slow ones for an outage.
+
 ## Setting off
 
 Two fixes at one place and a last one elsewhere are a start, or a wild fix ([W11](bugs/W11-cut-off-after-setting-off.md)). That is now raised, with

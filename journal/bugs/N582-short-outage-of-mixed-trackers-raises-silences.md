@@ -1,6 +1,6 @@
 # N582: a short outage of fast and slow trackers can raise the fast ones' silences
 
-State: open. Release 0.6.1 raises more.
+State: fixed; see [silences by fix times](../silences-by-fix-times.md#a-short-outage). Release 0.6.1 raises more.
 
 **Found by** an independent tester (a model).
 

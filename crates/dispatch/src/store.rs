@@ -11,7 +11,7 @@ use crate::console::writes;
 
 /// The first byte of every value.
 const FORMAT: u8 = 1;
-const ADDED_FIELDS_MAX: usize = 8;
+const ADDED_FIELDS_MAX: usize = 32;
 const PAGE_RECORDS: usize = 2_000;
 const CHANGE_TRIES: u32 = 24;
 

@@ -2,12 +2,14 @@
 //!
 //! A tracker stopped at some instant between its last fix and the one that it then missed. So those of
 //! any rates and phases are compared by these spans, and not by when their silences fall due.
+//! After a short outage the fast trackers are back before the slow ones are missed, so they still count.
 
 use std::cell::OnceCell;
 
 use convoy_core::{Millis, Point};
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
+use serde::{Deserialize, Serialize};
 
 /// It takes more than this many to make an outage. One whose so many nearest all report is not in it.
 const VEHICLES_MIN: usize = 20;
@@ -21,6 +23,16 @@ pub struct Pulse {
     /// Whether that fix is clearly missing.
     pub has_stopped: bool,
     pub place: Point,
+    /// The stop that it has lately come back from.
+    pub lapse: Option<Lapse>,
+}
+
+/// A stop that is over.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lapse {
+    pub heard_ms: Millis,
+    pub expected_ms: Millis,
+    pub back_ms: Millis,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +44,29 @@ pub enum Cause {
     Outage,
 }
 
+/// What the others did when one vehicle stopped.
+struct Count {
+    /// Those that were reporting until then.
+    all: usize,
+    /// Those of them that stopped too.
+    with_it: usize,
+    /// Those that may yet turn out to have.
+    undecided: usize,
+}
+
+impl Count {
+    fn cause(&self) -> Cause {
+        let are_most = |count: usize| count > VEHICLES_MIN && 2 * count > self.all;
+        if are_most(self.with_it) {
+            Cause::Outage
+        } else if are_most(self.with_it + self.undecided) {
+            Cause::Undecided
+        } else {
+            Cause::Own
+        }
+    }
+}
+
 /// The pulses of one slice.
 pub struct Feed {
     pulses: Vec<Pulse>,
@@ -41,6 +76,9 @@ pub struct Feed {
     stopped_heard_ms: Vec<Millis>,
     stopped_expected_ms: Vec<Millis>,
     others_heard_ms: Vec<Millis>,
+    /// From and until when a vehicle that stops may share the lapse of each that is back.
+    lapses_from_ms: Vec<Millis>,
+    lapses_until_ms: Vec<Millis>,
     /// The places of the pulses, with their indices. Only an outage needs them.
     map: OnceCell<RTree<GeomWithData<[f64; 2], usize>>>,
 }
@@ -49,18 +87,31 @@ fn on_map(place: Point) -> [f64; 2] {
     [place.lat(), place.lon()]
 }
 
+fn in_order(times_ms: impl Iterator<Item = Millis>) -> Vec<Millis> {
+    let mut times_ms = Vec::from_iter(times_ms);
+    times_ms.sort_unstable();
+    times_ms
+}
+
+fn count_through(times_ms: &[Millis], last_ms: Millis) -> usize {
+    times_ms.partition_point(|it| *it <= last_ms)
+}
+
 impl Feed {
     pub fn new(pulses: Vec<Pulse>, slack_ms: Millis) -> Self {
         let sorted = |has_stopped: bool, time_ms: fn(&Pulse) -> Millis| {
             let chosen = pulses.iter().filter(|pulse| pulse.has_stopped == has_stopped);
-            let mut times_ms = Vec::from_iter(chosen.map(time_ms));
-            times_ms.sort_unstable();
-            times_ms
+            in_order(chosen.map(time_ms))
         };
+        let lapses = pulses.iter().filter(|it| !it.has_stopped).filter_map(|it| it.lapse);
+        // One that stops as the others come back is not with them.
+        let until_ms = |it: Lapse| (it.expected_ms + slack_ms).min(it.back_ms - slack_ms);
         Self {
             stopped_heard_ms: sorted(true, |pulse| pulse.heard_ms),
             stopped_expected_ms: sorted(true, |pulse| pulse.expected_ms),
             others_heard_ms: sorted(false, |pulse| pulse.heard_ms),
+            lapses_from_ms: in_order(lapses.clone().map(|it| it.heard_ms - slack_ms)),
+            lapses_until_ms: in_order(lapses.map(until_ms)),
             pulses,
             slack_ms,
             map: OnceCell::new(),
@@ -69,26 +120,38 @@ impl Feed {
 
     /// Why one of the pulses has stopped.
     pub fn cause(&self, pulse: &Pulse) -> Cause {
-        match self.cause_by_time(pulse) {
-            Cause::Own => Cause::Own,
-            cause => cause.min(self.cause_by_place(pulse)),
+        let by_time = self.count_with_lapses(pulse).cause();
+        if by_time == Cause::Own {
+            return Cause::Own;
+        }
+        match self.cause_by_place(pulse) {
+            // Nobody near it has stopped so far, so it waits only for an outage that is plainly under way.
+            Cause::Undecided => self.count(pulse).cause().min(Cause::Undecided),
+            by_place => by_place.min(by_time),
         }
     }
 
-    fn cause_by_time(&self, pulse: &Pulse) -> Cause {
-        let count_through = |times_ms: &[Millis], ms| times_ms.partition_point(|it| *it <= ms);
+    /// Goes by those that are silent now.
+    fn count(&self, pulse: &Pulse) -> Count {
         let not_later = count_through(&self.stopped_heard_ms, pulse.expected_ms + self.slack_ms);
         let earlier = count_through(&self.stopped_expected_ms, pulse.heard_ms - self.slack_ms);
-        let with_it = not_later - earlier;
-        let undecided = count_through(&self.others_heard_ms, pulse.expected_ms);
-        let heard_since = self.pulses.len() - not_later - undecided;
-        if with_it > VEHICLES_MIN.max(heard_since + undecided) {
-            Cause::Outage
-        } else if with_it + undecided > VEHICLES_MIN.max(heard_since) {
-            Cause::Undecided
-        } else {
-            Cause::Own
+        Count {
+            all: self.pulses.len() - earlier,
+            with_it: not_later - earlier,
+            undecided: count_through(&self.others_heard_ms, pulse.expected_ms),
         }
+    }
+
+    fn count_with_lapses(&self, pulse: &Pulse) -> Count {
+        let mut count = self.count(pulse);
+        count.with_it += count_through(&self.lapses_from_ms, pulse.expected_ms)
+            - count_through(&self.lapses_until_ms, pulse.heard_ms);
+        if count.with_it > VEHICLES_MIN {
+            // An outage reaches its victims one after another, so a fix just after its start proves nothing.
+            count.undecided =
+                count_through(&self.others_heard_ms, pulse.expected_ms + self.slack_ms);
+        }
+        count
     }
 
     fn cause_by_place(&self, pulse: &Pulse) -> Cause {

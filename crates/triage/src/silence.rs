@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::case::Case;
 use crate::last_leg::{self, LEG_MS, was_driving};
 use crate::machine::{Round, VIEW_MS};
-use crate::outage::{Cause, Feed, Pulse};
+use crate::outage::{Cause, Feed, Lapse, Pulse};
 use crate::state::{State, walk};
 use crate::{IncidentId, Reason, SilenceEnd, Subject, motion};
 
@@ -69,6 +69,12 @@ pub struct Watch {
 /// Fixes that are further apart than this had a silence between them, and give no speed.
 fn step_ms_max(settings: &Settings) -> Millis {
     settings.gap_ms_max + settings.lateness_ms
+}
+
+/// The longest gap that is no silence, for a tracker with such steps. A tunnel leaves one that is up to
+/// two steps longer than itself, so a slow tracker gets that much more.
+fn gap_ms_max(settings: &Settings, step_ms: Millis) -> Millis {
+    settings.gap_ms_max + 2 * (step_ms - LEG_MS).max(0)
 }
 
 /// The end of a track, which gives its speed.
@@ -156,11 +162,8 @@ impl Watch {
         steps_ms.max().filter(|step_ms| *step_ms <= step_ms_max(settings))
     }
 
-    /// The longest gap that is no silence. A tunnel leaves one that is up to two steps longer than itself,
-    /// so a slow tracker gets that much more.
     fn gap_ms_max(&self, settings: &Settings) -> Millis {
-        let slower_ms = self.step_ms(settings).map_or(0, |step_ms| (step_ms - LEG_MS).max(0));
-        settings.gap_ms_max + 2 * slower_ms
+        gap_ms_max(settings, self.step_ms(settings).unwrap_or(0))
     }
 
     /// Whether half of that has passed.
@@ -175,7 +178,19 @@ impl Watch {
             expected_ms: last.time_ms + self.step_ms(&round.settings)?,
             has_stopped: self.falters(round),
             place: last.point,
+            lapse: None,
         })
+    }
+
+    /// The longest step between its latest fixes, if by the next longest it faltered there.
+    fn lapse(&self, settings: &Settings) -> Option<Lapse> {
+        let times_ms = || self.before_gap.iter().chain(&self.fixes).map(|fix| fix.time_ms);
+        let steps = || times_ms().zip(times_ms().skip(1));
+        let (heard_ms, back_ms) = steps().max_by_key(|(from_ms, to_ms)| to_ms - from_ms)?;
+        let others = steps().filter(|(from_ms, _)| *from_ms != heard_ms);
+        let step_ms = others.map(|(from_ms, to_ms)| to_ms - from_ms).max()?;
+        let lapse = Lapse { heard_ms, expected_ms: heard_ms + step_ms, back_ms };
+        (back_ms - heard_ms > gap_ms_max(settings, step_ms) / 2).then_some(lapse)
     }
 
     /// The first fix after its last, if with these later ones it reports steadily again.
@@ -215,6 +230,9 @@ impl State {
         let guarded =
             BTreeSet::from_iter(round.patrol.vehicles.iter().chain(&round.patrol.leaving));
         self.watches.retain(|vehicle, _| guarded.contains(vehicle));
+        // The slowest tracker that stopped with them has been missed by then.
+        let lapsed_from_ms = round.end_ms() - 2 * step_ms_max(&round.settings);
+        self.lapses.retain(|id, it| guarded.contains(id) && it.expected_ms >= lapsed_from_ms);
         let (mut known, mut tracks) = (walk(&self.watches), walk(&evidence.tracks));
         let (mut changed, mut pulses) = (Vec::new(), Vec::new());
         for vehicle in guarded {
@@ -233,7 +251,13 @@ impl State {
             if !watch.is_judged {
                 watch.listen(&round.settings, is_deaf || is_turned_away);
             }
-            pulses.extend(watch.pulse(round));
+            if let Some(lapse) = watch.lapse(&round.settings)
+                && lapse.expected_ms >= lapsed_from_ms
+            {
+                self.lapses.put(vehicle.clone(), lapse);
+            }
+            let lapse = self.lapses.get(vehicle).copied();
+            pulses.extend(watch.pulse(round).map(|pulse| Pulse { lapse, ..pulse }));
             if !later.is_empty() && (open.contains(vehicle) || watch.falters(round)) {
                 round
                     .hearing

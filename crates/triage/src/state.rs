@@ -14,6 +14,7 @@ use crate::guard::Guard;
 use crate::guard::calls::{Calls, Standing};
 use crate::guard::stored::{FirstGuard, SecondGuard};
 use crate::ledger::legacy::AlarmLog;
+use crate::outage::Lapse;
 use crate::places::{Square, Usage};
 use crate::silence::Watch;
 use crate::standing::Stand;
@@ -120,6 +121,8 @@ pub struct State {
     pub alerts: Table<IncidentId, Alert>,
     pub stands: Table<GroupId, Stand>,
     pub watches: Table<Vehicle, Watch>,
+    /// The stop that each guarded vehicle has lately come back from.
+    pub lapses: Table<Vehicle, Lapse>,
     pub guards: Table<Vehicle, Guard>,
     pub places: Table<Square, Usage>,
     pub calls: Table<Square, Calls>,
@@ -161,6 +164,7 @@ pub struct Changes {
     former_slice: Option<Option<Slice>>,
     watch_spans: Option<Rows<Vehicle, (OldSpan, bool)>>,
     guards: Rows<Vehicle, Guard>,
+    lapses: Rows<Vehicle, Lapse>,
 }
 
 impl State {
@@ -178,6 +182,7 @@ impl State {
             first_guards: Vec::new(),
             second_guards: Vec::new(),
             guards: self.guards.save(is_whole),
+            lapses: self.lapses.save(is_whole),
             places: self.places.save(is_whole),
             calls: self.calls.save(is_whole),
             standing: self.standing.save(is_whole),
@@ -192,6 +197,7 @@ impl State {
             stands,
             watches,
             guards,
+            lapses,
             places,
             calls,
             standing,
@@ -210,6 +216,7 @@ impl State {
         self.former_tenants.load(former_tenants);
         self.stands.load(stands);
         self.watches.load(watches);
+        self.lapses.load(lapses);
         self.guards
             .load(first_guards.into_iter().map(|(id, it)| (id, it.map(Guard::from))).collect());
         self.guards

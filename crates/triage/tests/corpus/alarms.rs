@@ -179,7 +179,7 @@ fn a_replay_skips_no_slice_that_has_only_an_alarm() {
 /// A truck whose SOS of 100 s release 0.6.0 has told, by that release's state at 200 s.
 fn upgraded(alarms: impl IntoIterator<Item = (i64, Fix)>) -> Local {
     // Stored values are read as if zeros followed.
-    let saved = [&include_bytes!("alarm-0.6.0.state")[..], &[0; 8]].concat();
+    let saved = [&include_bytes!("alarm-0.6.0.state")[..], &[0; 32]].concat();
     let machine = Machine::load([postcard::from_bytes(&saved).unwrap()], Default::default());
     let mut local = Local::resume(&Settings::default(), machine);
     local.fixes = truck(3_100, alarms).fixes;

@@ -411,11 +411,11 @@ fn open_n311_a_zone_that_was_left_just_before_the_upgrade_is_not_entered_again()
     for seed in stage::seeds() {
         let (mut local, ended) =
             (story.record(seed, false), stage::breaches(&story.play(seed, false))[1].0);
-        // Release 0.6.0 saved nothing of that zone, and none of the last three fields.
+        // Release 0.6.0 saved nothing of that zone, and none of the last four fields.
         let mut saved =
             postcard::to_stdvec(&Local::new(&Default::default(), ended).machine().save(true))
                 .unwrap();
-        saved.splice(saved.len() - 4.., [0; 8]);
+        saved.splice(saved.len() - 5.., [0; 8]);
         *local.machine() =
             Machine::load([postcard::from_bytes(&saved).unwrap()], Default::default());
         let entries = Vec::from_iter((ended + 1..30).flat_map(|it| story.take(&mut local, it)));
@@ -464,7 +464,7 @@ fn a_tail_that_set_off_from_the_trucks_yard_is_missed_as_often_as_stated() {
 #[test]
 fn the_alerts_that_release_0_6_0_left_open_go_on_and_end() {
     let (story, bytes) = (breaking_every_rule(), include_bytes!("saved-by-0.6.0.bin"));
-    let saved = postcard::from_bytes(&[&bytes[..], &[0; 8]].concat()).unwrap();
+    let saved = postcard::from_bytes(&[&bytes[..], &[0; 32]].concat()).unwrap();
     let mut local = story.record(0, false);
     *local.machine() = convoy_triage::Machine::load([saved], Default::default());
     let entries = Vec::from_iter((80..150).flat_map(|it| story.take(&mut local, it)));

@@ -346,7 +346,7 @@ fn a_narrow_zone_that_is_crossed_at_the_upgrade_is_entered() {
                 postcard::to_stdvec(&Local::new(&Default::default(), last).machine().save(true))
                     .unwrap();
             if is_upgraded {
-                saved.splice(saved.len() - 4.., [0; 8]);
+                saved.splice(saved.len() - 5.., [0; 8]);
             }
             let mut local = story.record(seed, false);
             *local.machine() =

@@ -106,10 +106,21 @@ struct Outage {
     /// The first so many are cut off, for so long.
     victims: usize,
     lasts_ms: Millis,
+    /// By up to how much later each of them is cut off, and for up to how much longer.
+    ragged_ms: [Millis; 2],
+    /// The seconds between two fixes, of which each tracker has one.
+    rates_s: Vec<Millis>,
     /// Whether those drive far from the others.
     is_regional: bool,
     /// From when the last truck is jammed.
     jammed_ms: Option<Millis>,
+}
+
+fn some_rates_s(random: &mut StdRng) -> Vec<Millis> {
+    let mut rates_s = vec![1, 5, 10, 15, 20, 30, 45, 60];
+    rates_s.shuffle(random);
+    rates_s.truncate(random.random_range(1..=4));
+    rates_s
 }
 
 impl Outage {
@@ -117,28 +128,31 @@ impl Outage {
         let trucks = random.random_range(60..160);
         let victims = trucks * random.random_range(60..if trucks < 120 { 100 } else { 80 }) / 100;
         let lasts_ms = random.random_range(20_000..280_000);
-        Self { trucks, victims, lasts_ms, is_regional: random.random(), jammed_ms: None }
+        let (is_regional, rates_s) = (random.random(), some_rates_s(random));
+        Self { trucks, victims, lasts_ms, ragged_ms: [0; 2], rates_s, is_regional, jammed_ms: None }
     }
 
     /// The trucks that raise a silence, each with its slice.
     fn play(&self, random: &mut StdRng) -> Vec<(Vehicle, Slice)> {
         let colleagues = Vec::from_iter((0..self.trucks).map(|it| format!("t{it:03}").into()));
-        let mut rates_s = vec![1, 5, 10, 15, 20, 30, 45, 60];
-        rates_s.shuffle(random);
-        rates_s.truncate(random.random_range(1..=4));
         let mut local = Local::new(&Default::default(), -1);
         for (number, truck) in colleagues.iter().enumerate() {
             let is_jammed = number + 1 == self.trucks && self.jammed_ms.is_some();
-            let every_ms = 1_000 * if is_jammed { 10 } else { *rates_s.choose(random).unwrap() };
+            let every_s = if is_jammed { 10 } else { *self.rates_s.choose(random).unwrap() };
+            let every_ms = 1_000 * every_s;
             let (phase_ms, delay_ms) =
                 (random.random_range(0..every_ms), random.random_range(0..=45_000));
             let is_victim = number < self.victims;
             let north_m = random.random_range(0.0..90e3)
                 + if is_victim && self.is_regional { 400e3 } else { 0.0 };
             let speed_mps = if is_jammed || random.random_ratio(3, 4) { 20.0 } else { 0.0 };
+            let [later_ms, longer_ms] =
+                self.ragged_ms.map(|ms| if ms == 0 { 0 } else { random.random_range(0..ms) });
+            let from_ms = 400_000 + later_ms;
+            let cut_off_ms = from_ms..from_ms + self.lasts_ms + longer_ms;
             let is_sent = |ms: &Millis| match self.jammed_ms.filter(|_| is_jammed) {
                 Some(jammed_ms) => *ms < jammed_ms,
-                None => !is_victim || !(400_000..400_000 + self.lasts_ms).contains(ms),
+                None => !is_victim || !cut_off_ms.contains(ms),
             };
             let row = |ms: Millis| {
                 (Fix::new(ms, place([speed_mps * ms as f64 / 1e3, north_m])), ms + delay_ms)
@@ -159,6 +173,46 @@ fn an_outage_of_most_trucks_raises_no_silence_at_any_rates_and_phases() {
     for seed in seeds() {
         let mut random = StdRng::seed_from_u64(seed);
         assert_eq!(Outage::random(&mut random).play(&mut random), [], "seed {seed}");
+    }
+}
+
+/// Three in five of a fleet's fast and slow trackers stop within 20 s, for one to two minutes.
+fn short_ragged_outage(random: &mut StdRng) -> Outage {
+    let (lasts_ms, longer_ms) =
+        if random.random() { (50_000, 60_000) } else { (random.random_range(50_000..110_000), 0) };
+    let rates_s = [&[10, 60][..], &[5, 60], &[10, 60, 60], &[10, 30, 60], &[10, 45], &[10, 90]];
+    Outage {
+        trucks: 150,
+        victims: 90,
+        lasts_ms,
+        ragged_ms: [20_000, longer_ms],
+        rates_s: rates_s.choose(random).unwrap().to_vec(),
+        is_regional: false,
+        jammed_ms: None,
+    }
+}
+
+#[test]
+fn a_short_outage_raises_no_silence_though_trackers_are_back_before_slow_ones_are_missed() {
+    for seed in 0..seeds().end / 3 {
+        let mut random = StdRng::seed_from_u64(seed);
+        assert_eq!(short_ragged_outage(&mut random).play(&mut random), [], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_lone_jammed_truck_raises_its_silence_during_and_after_a_short_outage() {
+    for seed in 0..seeds().end / 3 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let is_regional = seed % 2 == 0;
+        let first_ms = if is_regional { 400_000 } else { 460_000 };
+        let jammed_ms = random.random_range(first_ms..600_000);
+        let outage =
+            Outage { is_regional, jammed_ms: Some(jammed_ms), ..short_ragged_outage(&mut random) };
+        let raised = outage.play(&mut random);
+        let due = (jammed_ms + 65_000) / 10_000;
+        let is_right = |(truck, slice): &(Vehicle, Slice)| truck == "t149" && *slice <= due + 1;
+        assert!(raised.iter().any(is_right), "seed {seed}: {raised:?}");
     }
 }
 
@@ -183,8 +237,15 @@ fn a_lone_jammed_truck_raises_its_silence_during_an_outage_elsewhere() {
         let jammed_ms =
             400_000 + if is_regional { 0 } else { random.random_range(100_000..200_000) };
         let (trucks, victims) = (120, random.random_range(70..95));
-        let outage =
-            Outage { trucks, victims, lasts_ms: 280_000, is_regional, jammed_ms: Some(jammed_ms) };
+        let outage = Outage {
+            trucks,
+            victims,
+            lasts_ms: 280_000,
+            ragged_ms: [0; 2],
+            rates_s: some_rates_s(&mut random),
+            is_regional,
+            jammed_ms: Some(jammed_ms),
+        };
         let raised = outage.play(&mut random);
         let due = (jammed_ms + 65_000) / 10_000;
         let is_right =
