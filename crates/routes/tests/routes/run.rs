@@ -23,15 +23,25 @@ pub fn replay_under(
     let mut replayer = Replayer::new(settings, scorer, |scorer, slice, fleets| {
         score(scorer, slice, fleets).into_iter().map(|event| (slice, event)).collect()
     });
-    let epoch_of = |batch: &ReceivedBatch| settings.closed_at(batch.received_ms[0]);
-    let mut batches = batches.into_iter().filter(|batch| !batch.received_ms.is_empty()).peekable();
-    let mut events = Vec::new();
-    while let Some(epoch) = batches.peek().map(epoch_of) {
-        let of_epoch = std::iter::from_fn(|| batches.next_if(|batch| epoch_of(batch) == epoch));
-        events.extend(replayer.push(epoch, &of_epoch.collect::<Vec<_>>()));
-    }
+    let mut events = push_all(settings, batches, &mut replayer);
     events.extend(replayer.finish());
     events
+}
+
+/// Hands batches, each within one second and in order, to a replayer.
+pub fn push_all<T>(
+    settings: Settings,
+    batches: impl IntoIterator<Item = ReceivedBatch>,
+    replayer: &mut Replayer<impl FnMut(&mut Scorer, Slice, &[ShardFleet]) -> Vec<T>>,
+) -> Vec<T> {
+    let epoch_of = |batch: &ReceivedBatch| settings.closed_at(batch.received_ms[0]);
+    let mut batches = batches.into_iter().filter(|batch| !batch.received_ms.is_empty()).peekable();
+    let mut results = Vec::new();
+    while let Some(epoch) = batches.peek().map(epoch_of) {
+        let of_epoch = std::iter::from_fn(|| batches.next_if(|batch| epoch_of(batch) == epoch));
+        results.extend(replayer.push(epoch, &of_epoch.collect::<Vec<_>>()));
+    }
+    results
 }
 
 /// The generator's reports, a second at a time.
