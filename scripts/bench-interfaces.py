@@ -9,6 +9,7 @@ Each line gives the seconds that a job took, the nodes' seconds of CPU, and the 
 It fails if a row is not saved, or `verify` finds a difference.
 
 `in` gives each job a new cluster and 30 s of traffic, or the start of that. It needs Mosquitto.
+Its `post` jobs send bodies as other programs write them: with UUIDs, speeds, ISO times or dirt.
 `out` first plays two minutes of traffic, in which groups need last only one.
 For an older release, name a later --generator. What that release lacks is left out.
 """
@@ -17,25 +18,33 @@ import argparse
 import asyncio
 import json
 import os
+import random
 import re
 import signal
 import subprocess
 import sys
 import tempfile
 import time
+import uuid
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from datetime import UTC, datetime
 from functools import partial
 from itertools import islice
 from pathlib import Path
-from typing import Any
+from typing import NamedTuple
 from urllib.parse import urlencode
-from urllib.request import urlopen
+from urllib.request import Request, urlopen
 
 NODE_CORES = 6
 # mosquitto_pub cannot count many more messages.
 SINGLE_FIXES_MAX = 60_000
 TRACKER_CONNECTIONS = 900
+# More would take so long to write that the first were late.
+POSTED_FIXES_MAX = 2_000_000
+BODY_ROWS = 5_000
+POSTERS = 12
 
 
 def parse_options() -> argparse.Namespace:
@@ -47,6 +56,7 @@ def parse_options() -> argparse.Namespace:
     add("convoy", help="the binary to measure")
     add("--generator", help="the binary that runs `sim` (the same)")
     add("--vehicles", type=int, default=2_000_000, help="(%(default)s)")
+    add("--only", nargs="+", metavar="JOB", help="these jobs of `in`, such as post-csv")
     add("--seed", type=int, default=0)
     add("--port", type=int, default=os.environ.get("PORT", "7700"), help="up to +60")
     return parser.parse_args()
@@ -123,7 +133,7 @@ class Cluster:
         before, began = self.cpu_s(), time.monotonic()
         result, took = job(), time.monotonic() - began
         cpu = sum(now - before.get(pid, 0) for pid, now in self.cpu_s().items())
-        print(f"{name}: {took:.3f} s, CPU {cpu:.1f}", result or "", flush=True)
+        print(f"{name}: {took:.3f} s, CPU {cpu:.2f}", result or "", flush=True)
 
 
 @contextmanager
@@ -169,12 +179,128 @@ def time_body(cluster: Cluster, body: str) -> None:
     time_saving(cluster, body, rows, send)
 
 
-async def be_tracker(port: int, fixes: list[Any]) -> None:
+class Row(NamedTuple):
+    vehicle: str
+    time: str
+    lat: str
+    lon: str
+
+    def iso_time(self) -> str:
+        instant = datetime.fromtimestamp(float(self.time), UTC)
+        return instant.isoformat(timespec="milliseconds")
+
+
+def plain_line(row: Row) -> str:
+    return ",".join(row)
+
+
+def uuid_line(row: Row) -> str:
+    name = str(uuid.uuid3(uuid.NAMESPACE_OID, row.vehicle))
+    return plain_line(row._replace(vehicle=name))
+
+
+def motion_line(row: Row) -> str:
+    speed, heading = random.randrange(3_500) / 100, random.randrange(360)
+    return f"{plain_line(row)},{speed},{heading}"
+
+
+def dirty_line(row: Row) -> str:
+    """Of 1,000 rows, one is wild, five are bad, ten come twice and one has a rival."""
+    roll, line = random.randrange(1_000), plain_line(row)
+    if roll == 0:
+        return plain_line(row._replace(lat=f"{float(row.lat) - 3:.7f}"))
+    if roll <= 5:
+        return plain_line(row._replace(lat="0", lon=random.choice(["0", "", "n/a"])))
+    if roll <= 15:
+        return f"{line}\n{line}"
+    if roll == 16:
+        return f"{line}\n{plain_line(row._replace(lat=f'{float(row.lat) - 1e-5:.7f}'))}"
+    return line
+
+
+def json_line(row: Row, time: str = "") -> str:
+    place = f'"lat": {row.lat}, "lon": {row.lon}'
+    return f'{{"vehicle": "{row.vehicle}", "time": {time or row.time}, {place}}}'
+
+
+# For each job, the header of its CSV, or none for JSON Lines, and how it writes a row.
+FEEDS: dict[str, tuple[str, Callable[[Row], str]]] = {
+    "post-csv": ("vehicle,time,lat,lon", plain_line),
+    "post-uuids": ("vehicle,time,lat,lon", uuid_line),
+    "post-motion": ("vehicle,time,lat,lon,speed,heading", motion_line),
+    "post-dirty": ("vehicle,time,lat,lon", dirty_line),
+    "post-json": ("", json_line),
+    "post-json-iso": ("", lambda row: json_line(row, f'"{row.iso_time()}"')),
+}
+
+
+def read_rows(cluster: Cluster, count: int) -> list[Row]:
+    with write_traffic(cluster, "fixes.csv").open() as lines:
+        return [Row(*line.split(",")[:4]) for line in islice(lines, 1, count + 1)]
+
+
+def time_posts(cluster: Cluster, name: str) -> None:
+    header, write = FEEDS[name]
+    random.seed(cluster.options.seed)
+    lines = list(map(write, read_rows(cluster, POSTED_FIXES_MAX)))
+    starts = range(0, len(lines), BODY_ROWS)
+    bodies = ["\n".join([header, *lines[at : at + BODY_ROWS], ""]) for at in starts]
+    kind = {"Content-Type": "text/csv" if header else "application/x-ndjson"}
+
+    def post(number: int) -> int:
+        url = f"{cluster.urls[number % 3]}/v1/positions?per_row=true"
+        while True:
+            with urlopen(Request(url, bodies[number].encode(), kind)) as reply:
+                answer = json.load(reply)
+            statuses = {it["status"] for it in answer["refused"]}
+            if statuses - {"retry"} and name != "post-dirty":
+                sys.exit(f"{name} has rows that are {statuses}")
+            if "retry" not in statuses:
+                return int(answer["saved"])
+
+    def job() -> str:
+        with ThreadPoolExecutor(POSTERS) as posters:
+            return f"{sum(posters.map(post, range(len(bodies))))} rows"
+
+    cluster.time(name, job)
+
+
+def osmand_request(row: Row) -> str:
+    query = urlencode(dict(zip(["id", "timestamp", "lat", "lon"], row)))
+    return f"GET /v1/osmand?{query} HTTP/1.1\r\nHost: localhost\r\n\r\n"
+
+
+def json_request(path: str, body: str) -> str:
+    fields = f"Content-Type: application/json\r\nContent-Length: {len(body)}"
+    return f"POST {path} HTTP/1.1\r\nHost: localhost\r\n{fields}\r\n\r\n{body}"
+
+
+def traccar_request(row: Row) -> str:
+    position = {
+        "attributes": {"batteryLevel": 80, "distance": 12.5, "motion": True},
+        "protocol": "teltonika",
+        **dict.fromkeys(["serverTime", "deviceTime", "fixTime"], row.iso_time()),
+        "valid": True,
+        "latitude": float(row.lat),
+        "longitude": float(row.lon),
+        **dict.fromkeys(["altitude", "speed", "course", "accuracy"], 0.0),
+    }
+    device = {"id": 1, "name": "Truck", "uniqueId": row.vehicle, "status": "online"}
+    body = json.dumps({"position": position, "device": device})
+    return json_request("/v1/traccar", body)
+
+
+# How each job makes a request of one position.
+TRACKERS: dict[str, Callable[[Row], str]] = {
+    "trackers": osmand_request,
+    "traccar": traccar_request,
+    "single-json": lambda row: json_request("/v1/positions", json_line(row)),
+}
+
+
+async def be_tracker(port: int, requests: list[str]) -> None:
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
-    for fix in fixes:
-        names = {"id": "vehicle", "timestamp": "time", "lat": "lat", "lon": "lon"}
-        query = urlencode({name: fix[key] for name, key in names.items()})
-        request = f"GET /v1/osmand?{query} HTTP/1.1\r\nHost: localhost\r\n\r\n"
+    for request in requests:
         head = b""
         while not head.startswith(b"HTTP/1.1 200"):
             writer.write(request.encode())
@@ -183,17 +309,18 @@ async def be_tracker(port: int, fixes: list[Any]) -> None:
     writer.close()
 
 
-def time_trackers(cluster: Cluster) -> None:
-    fixes, port = list(map(json.loads, single_fixes(cluster))), cluster.options.port
+def time_trackers(cluster: Cluster, name: str) -> None:
+    requests = list(map(TRACKERS[name], read_rows(cluster, SINGLE_FIXES_MAX)))
+    port = cluster.options.port
 
     async def send() -> None:
         trackers = (
-            be_tracker(port + at % 3, fixes[at::TRACKER_CONNECTIONS])
+            be_tracker(port + at % 3, requests[at::TRACKER_CONNECTIONS])
             for at in range(TRACKER_CONNECTIONS)
         )
         await asyncio.wait_for(asyncio.gather(*trackers), 120)
 
-    time_saving(cluster, "trackers", len(fixes), lambda: asyncio.run(send()))
+    time_saving(cluster, name, len(requests), lambda: asyncio.run(send()))
 
 
 def time_mqtt(cluster: Cluster) -> None:
@@ -215,11 +342,17 @@ def time_mqtt(cluster: Cluster) -> None:
 
 def measure_ways_in(options: argparse.Namespace) -> None:
     bodies = ["binary", "csv", "json-lines", "json-array"]
-    jobs: list[Callable[[Cluster], None]]
-    jobs = [*(partial(time_body, body=it) for it in bodies), time_trackers, time_mqtt]
-    for job in jobs:
+    jobs: dict[str, Callable[[Cluster], None]] = {
+        **{it: partial(time_body, body=it) for it in bodies},
+        **{it: partial(time_posts, name=it) for it in FEEDS},
+        **{it: partial(time_trackers, name=it) for it in TRACKERS},
+        "mqtt": time_mqtt,
+    }
+    for name in options.only or jobs:
+        if name not in jobs:
+            sys.exit(f"--only takes {', '.join(jobs)}")
         with new_cluster(options) as cluster:
-            job(cluster)
+            jobs[name](cluster)
 
 
 def measure_ways_out(cluster: Cluster) -> None:

@@ -24,6 +24,11 @@ impl KeyUse {
         other.0.into_iter().for_each(|(chosen, rows)| self.add(chosen, rows));
     }
 
+    #[cfg(test)]
+    pub fn sort(&mut self) {
+        self.0.sort_by_key(|(chosen, _)| chosen.to_string());
+    }
+
     /// Those of the most rows.
     pub fn usual(&self) -> Option<&Chosen> {
         self.0.iter().max_by_key(|(_, rows)| rows).map(|(chosen, _)| chosen)

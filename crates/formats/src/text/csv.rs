@@ -262,18 +262,19 @@ impl Layout {
         options: &ReadOptions,
         refused_max: usize,
     ) -> Rows {
-        let plain = PlainRows::new(&self.mapping, self.names.len(), self.delimiter);
-        self.parse_with(plain.as_ref(), rows, text, options, refused_max)
+        self.parse_with(true, rows, text, options, refused_max)
     }
 
-    fn parse_with(
+    pub(super) fn parse_with(
         &self,
-        plain: Option<&PlainRows>,
+        has_fast_path: bool,
         mut rows: Rows,
         mut text: &[u8],
         options: &ReadOptions,
         refused_max: usize,
     ) -> Rows {
+        let plain = PlainRows::new(&self.mapping, self.names.len(), self.delimiter);
+        let plain = plain.as_ref().filter(|_| has_fast_path);
         let mut record = Record::new();
         let line_ends = memchr::memchr_iter(b'\n', text).count();
         rows.batch.received_ms.reserve_exact(line_ends.min(text.len() / 8));
@@ -499,38 +500,4 @@ fn lines(mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
         (line, text) = (!text.is_empty()).then(|| split_line(text))?;
         Some(line)
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    fn row() -> impl Strategy<Value = String> {
-        let odd = "[-+.,e \"\t\r0-9é:]{0,4}";
-        let text = || prop_oneof![9 => " ?[a-z!é]{1,12} ?", 1 => odd, 1 => "3\\.5E\\+[01]4"];
-        let number =
-            || prop_oneof![20 => "-?[0-7]?[0-9](\\.[0459]{0,12})?", 1 => "[0-9]{3,9}", 1 => odd];
-        let time = || {
-            let iso = "2026-06-01[T ]08:00:0[0-9](\\.[0-9]{1,6})?Z?";
-            let edge = "9{11}\\.9{1,4}|0{3,5}[3-7][0-9]{4}\\.[0-9]{1,5}";
-            prop_oneof![9 => "[0-9]{7,17}(\\.[0-9]{0,9})?", 2 => edge, 3 => iso, 1 => odd]
-        };
-        let fields = (text(), time(), number(), number(), time(), number(), number(), text());
-        fields.prop_map(|fields| <[String; 8]>::from(fields).join(",") + "\n")
-    }
-
-    proptest! {
-        #[test]
-        fn the_fast_path_changes_nothing(rows in prop::collection::vec(row(), 60), last in "heading,note|accuracy,date|satellites,gps_valid|gps_valid,note|alarm,note|note,alarm") {
-            let options = ReadOptions::default();
-            let header = format!("vehicle,time,lat,lon,received,speed,{last}");
-            let (layout, text) = (Layout::find(header.as_bytes(), &options, true).unwrap(), rows.concat());
-            let fast = layout.parse(Rows::default(), text.as_bytes(), &options, usize::MAX);
-            let general = layout.parse_with(None, Rows::default(), text.as_bytes(), &options, usize::MAX);
-            prop_assert!(!general.batch.fixes.is_empty());
-            prop_assert_eq!(format!("{fast:?}"), format!("{general:?}"));
-        }
-    }
 }

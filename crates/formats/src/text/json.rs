@@ -133,7 +133,18 @@ pub(crate) fn parse(
     (options, with_received): (&ReadOptions, bool),
     refused_max: usize,
 ) -> Rows {
+    parse_with(true, framing, text, (options, with_received), refused_max)
+}
+
+pub(super) fn parse_with(
+    has_fast_path: bool,
+    framing: Framing,
+    text: &[u8],
+    (options, with_received): (&ReadOptions, bool),
+    refused_max: usize,
+) -> Rows {
     let mut parser = Parser::new(options, with_received);
+    parser.tries *= usize::from(has_fast_path);
     match framing {
         Framing::Lines => parser.lines(text, refused_max),
         Framing::Elements => parser.elements(text, refused_max),

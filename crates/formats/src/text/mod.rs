@@ -8,6 +8,8 @@ mod nested;
 mod plain;
 mod plain_json;
 mod record;
+#[cfg(test)]
+mod tests;
 pub(crate) mod unread;
 
 use std::borrow::Cow;
