@@ -539,7 +539,11 @@ impl Service for Fake {
             cells: Vec::new(),
             routes: Default::default(),
             webhooks: vec![WebhookStatus { name: "pager".into(), ..WebhookStatus::default() }],
-            slices: vec![SliceStatus { close_to_alert_ms: 250, ..SliceStatus::default() }],
+            slices: vec![SliceStatus {
+                close_to_alert_ms: 250,
+                stages: vec![("cluster".into(), 40.0)],
+                ..SliceStatus::default()
+            }],
         })
     }
 

@@ -120,14 +120,16 @@ async fn orders_reach_the_service() {
 }
 
 #[tokio::test]
-async fn the_example_rules_use_only_metrics_that_exist() {
+async fn the_example_rules_and_dashboard_use_only_metrics_that_exist() {
     let node = Node::open().await;
     json(node.get("/v1/alerts?limit=0"), 400).await;
     let metrics = node.get("/metrics").send().await.unwrap().text().await.unwrap();
     assert!(metrics.contains(r#"convoy_http_requests_total{route="/v1/alerts",code="400"} 1"#));
     assert!(metrics.contains("convoy_cluster_close_to_alert_seconds 0.25"));
     let rules = include_str!("../../../../deploy/prometheus/rules.yml");
-    let words = rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    let dashboard = include_str!("../../../../deploy/grafana/convoy.json");
+    let is_gap = |letter: char| !letter.is_alphanumeric() && letter != '_';
+    let words = rules.split(is_gap).chain(dashboard.split(is_gap));
     for name in words.filter(|word| word.starts_with("convoy_")) {
         assert!(metrics.contains(&format!("\n{name}")), "{name}");
     }
