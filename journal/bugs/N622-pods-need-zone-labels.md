@@ -1,6 +1,6 @@
 # N622: the chart's pods stay Pending without zone labels
 
-State: open. No fix has been tried.
+State: fixed. The spread over zones is now a preference. Status says if the loss of one zone would stop a log. `tests/kubernetes/check.py` places a pod without labels.
 
 **Found by** an independent tester (a model), with the scheduler of Kubernetes 1.34.
 

@@ -210,6 +210,11 @@ def main():
 
     run(f"helm upgrade convoy {CHART} --reuse-values")
     assert "kind: Job" not in run("helm get manifest convoy")
+
+    run(f"kubectl label nodes --all {ZONE}-")
+    run(f"helm upgrade convoy {CHART} --reuse-values --set nodes={NODES + 1}")
+    machine = f"kubectl get pod convoy-{NODES} -o jsonpath={{.spec.nodeName}}"
+    eventually(lambda: run(machine))
     print("passed")
 
 

@@ -20,7 +20,9 @@ spec:
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
-          whenUnsatisfiable: DoNotSchedule
+          # As a requirement, it would keep pods off every machine that has no zone label.
+          whenUnsatisfiable: ScheduleAnyway
+          nodeTaintsPolicy: Honor
           labelSelector:
             matchLabels: {{- include "convoy.labels" . | nindent 14 }}
       affinity:
