@@ -2,7 +2,7 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN cargo build --release --locked --package convoy && install -s target/release/convoy /convoy
+RUN cargo build --profile dist --locked --package convoy && install -s target/dist/convoy /convoy
 
 FROM debian:bookworm-slim
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
