@@ -1,17 +1,12 @@
 # Late repeats whose first copies have expired
 
-**This design was built, and undone within the hour.** A tester (a model) showed that it hides kept positions ([N650](bugs/N650-slow-sifting-hides-late-positions.md)). With one of three nodes down and a retention of 20 minutes,
-the sifting stopped, and 540 of about 1,900 late rows that repeated nothing left `export --late` early. That is worse than the repeat that it hides, so N118 is open.
-The wrong guess was that only a dead store would leave rows unjudged. The next try should show a row that it cannot judge, and go on sifting while a copy is down.
-The code and its tests are in [sifting-late-repeats.patch](experiments/sifting-late-repeats.patch).
-
 **The problem** ([N118](bugs/N118-expired-fix-comes-back.md)). A shard stores every late row, and an export hides the repeats by comparing them with the files that exist.
 Once retention had deleted the first copy, its repeat appeared in `export --late`, in a window that had been final. A tester showed it on 0.6.0. The model test in
 `node/tests/simulation/compaction/expired.rs` showed it on each of its four seeds, in rounds 4 to 7 of 14.
 
 ## Options
 
-Only the last was built, so the others have no numbers.
+The last was built first, and then a bounded form of the rounds was added to it. The others have no numbers.
 
 | option | against it |
 |---|---|
@@ -30,15 +25,29 @@ No late file is changed, so replays, the ledger of alarms and `repeats=true` hav
 
 - **The lists count only for rows whose first copy may have expired.** For the rest the files decide, as before. So a cluster without retention exports what it did, and a repeat still stands in for a first copy that a fault has lost.
 - **A listed row is matched with its `received` time.** Two copies with one stamp can lie in two files, and the sieve strikes one. Listing that one would hide both, so it is not listed.
-- **A row waits for at most 1/256 of the retention, or ten minutes,** plus a poll of 4 s. Each step reads the timely files of its vehicles, so steps should be few. It runs without retention too, since one can be ordered at any time.
-- **The sifter takes no lease,** so retention never waits for it.
-- **A row that is still unsifted when retention comes within 30 s of its own time cannot be judged.** It is left out from then on, and the sifter lists it, so that it does not come back. Ingest refuses such a row about a minute later anyway.
-- **Rows that an earlier release kept are spared that doubt,** and are listed only if their first copy is found.
+- **A row that has not been shown to be a repeat is never hidden.** Whatever stops the sifter, the worst outcome is a repeat in an export.
+- **Deletion waits for the sifter, in rounds** (`history/sifting.rs`). The shard's leader notes each *front*, the instant to which retention is due, and refuses late rows from before it.
+  It deletes up to a front once every late row that came before that front is sifted. This needs nothing in the log: a new leader deletes no further until its own first front is cleared.
+  Other shards that have held the vehicles get an export's lease meanwhile.
+- **The wait ends after 20 minutes,** or when a disk is nearly full. So a dead store delays retention and cannot stop it.
+- **Deletion stays 30 s behind the front,** since a tracker's clock may be so far ahead. Otherwise a repeat could be taken whose first copy has just gone.
+- **A late export also compares with the 20 minutes before the retained start,** where the first copies of unsifted rows lie. Leasing from where deletion stands was rejected: overlapping exports would then stop retention for good.
+- **A step is due** when deletion has been held for 1/256 of the period, or a row has waited ten minutes. Each step reads the timely files of its vehicles, so steps should be few.
+  It runs without retention too, since one can be ordered at any time. Each shard has its own loop, and a step takes all that has gathered, up to an hour.
 - **An export leaves out late rows that were received before the retained start,** though their file is still there. Their list may have gone first.
+
+## The first try, which was undone
+
+It let deletion wait for nothing, and took a row for a repeat if retention passed its time before it was sifted. A tester (a model) showed that this "doubt" hides kept positions ([N650](bugs/N650-slow-sifting-hides-late-positions.md)).
+With one of three nodes down and a retention of 20 minutes, 540 of about 1,900 late rows that repeated nothing left `export --late` early.
+The wrong guess was that only a dead store would leave rows unjudged. Each edit waits 2 s for a dead copy, so a busy shard never caught up, and one loop joined all of a node's shards.
+The code is in [sifting-late-repeats.patch](experiments/sifting-late-repeats.patch).
+
+## Cost
+
+Without late rows, a shard's leader looks at its catalog and its list of late files every 4 s, and once for each `Advance`. It makes no call, read or edit.
 
 ## What is left
 
-- The doubt hides true rows too: those that arrive within one wait of their own expiry, or of an order that sets or shortens the period, and those that a dead store leaves unsifted until then. They stay stored, and `repeats=true` and replays have them.
-- A row with an alarm is never doubted, since an alarm is better shown twice than never. In those same cases its repeat can still appear ([N523](bugs/N523-unjudged-alarm-comes-back.md)).
-- A repeat that had come back before the upgrade stays.
+- A repeat can still come back if deletion could not wait ([N661](bugs/N661-unsifted-repeat-comes-back.md)).
 - The cost at a large fleet's rate has not been measured. With a steady trickle of late rows, a step decodes most blocks of the recent timely files once, on the background threads.

@@ -1,6 +1,6 @@
 # N523: a late row that could not be sifted in time is misjudged
 
-State: gone, since [the sifting](../expired-repeats.md) was undone. No release had it.
+State: fixed. [The sifting](../expired-repeats.md) no longer hides a row that it has not judged, and deletion waits for it. No release had this.
 
 **When.** Retention passes a late row's own time before the row has been [sifted](../expired-repeats.md). That takes a row that arrives just before
 its expiry or just before a shorter period is ordered, or a store that is down from its arrival until then.

@@ -1,6 +1,6 @@
 # N650: with a node down, slow sifting hides late positions that repeat nothing
 
-State: gone, since [the sifting](../expired-repeats.md) was undone. No release had it.
+State: fixed. [The sifting](../expired-repeats.md) no longer hides a row that it has not judged, and deletion waits for it. No release had this.
 
 **Shown by** an independent tester (a model), in two runs of two, with a clock 25 times as fast. It has not been run at real speed.
 

@@ -27,6 +27,8 @@ pub enum Kind {
     Pack,
     /// Like `Fixes`, of those that came after their slice had closed. Detection never reads them.
     Late,
+    /// Copies of those late fixes that repeat another. See [`crate::Repeats`].
+    Repeats,
 }
 
 /// No catalog is edited so often.
@@ -126,6 +128,9 @@ pub struct Catalog {
     /// Oldest first. Restores by releases up to 0.6.0 have none.
     #[serde(skip)]
     pub forks: Vec<Fork>,
+    /// The repeats among the late fixes that were received before this are listed.
+    #[serde(skip)]
+    pub sifted_until_ms: Option<Millis>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,6 +146,8 @@ pub enum Edit {
     Restored(Lineage, Fork),
     /// Begins the empty catalog of a log whose every copy was lost, in a [life](Catalog::life) of this number.
     Anew(u64),
+    /// Late fixes have been sifted up to an instant, and these are the new repeats among them.
+    Sifted(Millis, Option<Segment>),
 }
 
 impl Catalog {
@@ -165,6 +172,11 @@ impl Catalog {
             Edit::Restored(lineage, fork) => {
                 self.lineage = lineage;
                 self.forks.push(fork);
+            }
+            Edit::Sifted(until_ms, repeats) => {
+                self.sifted_until_ms = Some(until_ms);
+                // Theirs is the last kind.
+                self.segments.extend(repeats);
             }
             Edit::Anew(life) => self.version = self.version.max(life * VERSIONS_A_LIFE),
         }

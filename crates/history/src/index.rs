@@ -44,7 +44,7 @@ impl Index {
     pub fn place_in(segment: &Segment) -> Range<u64> {
         match (segment.index, segment.kind) {
             (Some((length, _)), _) => segment.length - length..segment.length,
-            (None, Kind::Fixes | Kind::Late) => 0..segment.length,
+            (None, Kind::Fixes | Kind::Late | Kind::Repeats) => 0..segment.length,
             (None, Kind::Pack) => 0..0,
         }
     }
@@ -56,7 +56,7 @@ impl Index {
                 postcard::from_bytes(bytes.strip_prefix(&[VERSION]).ok_or(Damage)?)
                     .or(Err(Damage))?
             }
-            (None, Kind::Fixes | Kind::Late) if checksum == xxh3_64(bytes) => {
+            (None, Kind::Fixes | Kind::Late | Kind::Repeats) if checksum == xxh3_64(bytes) => {
                 let describe = |(last, place): (&[u8], Range<usize>)| Entry {
                     key: last.to_vec(),
                     bytes: place.start as u64..place.end as u64,

@@ -13,7 +13,7 @@ use convoy_formats::archive::{self, Tracks};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Erasure, Filter};
+use crate::{Erasure, Filter, Repeats};
 
 /// The erasures that a late fix could still undo. They outlast the [`Erasure`]s themselves.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -78,6 +78,8 @@ struct Candidate {
     /// Whether it came before any timely fix of its time could.
     is_ahead: bool,
     is_repeat: bool,
+    /// Whether every copy with this `received` time is a repeat, whichever block it is in.
+    are_all_repeats: bool,
 }
 
 /// Some late fixes, from which those that repeat any other fix are struck out.
@@ -107,6 +109,7 @@ impl Sieve {
                 rank: (received_ms, block),
                 is_ahead: fix.time_ms > received_ms + ahead_ms_max,
                 is_repeat: false,
+                are_all_repeats: false,
             };
             candidates.extend(track.iter().map(candidate));
             candidates.sort_by_key(|it| (it.fix.time_ms, it.fix.point, it.rank, it.fix.alarms));
@@ -147,8 +150,39 @@ impl Sieve {
                         block.map_or(!it.is_ahead, |id| (row.1, id) < it.rank)
                     });
                     let last = same[..earlier].last();
-                    it.is_repeat |= last.is_some_and(|row| it.fix.is_copy(it.rank.0, row));
+                    if let Some(row) = last.filter(|row| it.fix.is_copy(it.rank.0, row)) {
+                        it.is_repeat = true;
+                        it.are_all_repeats |= block.is_none() || row.1 < it.rank.0;
+                    }
                 }
+            }
+        }
+    }
+
+    /// Strikes out the fixes that a block of [`Repeats`] lists, but for those from `whole_from_ms` on.
+    /// Their first copies cannot have expired, so the files decide, and a repeat stands in for a lost one.
+    pub fn strike_listed(&mut self, listed: &Tracks, whole_from_ms: Millis) {
+        for (vehicle, rows) in listed.iter() {
+            let Some(track) = self.tracks.get_mut(&*String::from_utf8_lossy(vehicle)) else {
+                continue;
+            };
+            for (fix, received_ms) in rows {
+                let key = (fix.time_ms, fix.point, *received_ms);
+                let key_of = |it: &Candidate| (it.fix.time_ms, it.fix.point, it.rank.0);
+                let first = track.partition_point(|it| key_of(it) < key);
+                for it in track[first..].iter_mut().take_while(|it| key_of(it) == key) {
+                    let may_have_expired = fix.time_ms < whole_from_ms || it.is_ahead;
+                    it.is_repeat |= may_have_expired && it.fix.alarms == fix.alarms;
+                }
+            }
+        }
+    }
+
+    /// Adds what has been struck out to a list.
+    pub fn list_repeats(self, repeats: &mut Repeats) {
+        for (vehicle, track) in self.tracks {
+            for it in track.iter().filter(|it| it.are_all_repeats) {
+                repeats.push(&vehicle, (it.fix, it.rank.0));
             }
         }
     }

@@ -6,13 +6,15 @@
 //! 1996): [`plan()`] picks them, and a [`Rewriter`] makes the new file. That has an [`Index`], through
 //! which one vehicle or one small file is read without the rest.
 //!
-//! A shard has two such series in its catalog: one of timely fixes, and one of late ones.
+//! A shard has two such series in its catalog: one of timely fixes, and one of late ones. A third
+//! lists the late ones that are [`Repeats`].
 
 mod catalog;
 mod index;
 mod journal;
 mod late;
 mod plan;
+mod repeats;
 mod rewrite;
 
 pub use catalog::{Catalog, Edit, Erasure, Kind, Segment, Span, cover, overlaps};
@@ -23,4 +25,5 @@ pub use journal::{
 };
 pub use late::{BlockId, LATE_AGE_MS_MAX, Sieve, Tombstones, encode_late};
 pub use plan::{Limits, Policy, Task, plan};
+pub use repeats::Repeats;
 pub use rewrite::{Filter, Rewriter};

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use convoy_core::Millis;
 
-use crate::Segment;
+use crate::{Kind, Segment};
 
 /// A merged segment of this size is merged no further.
 const FULL_BYTES: u64 = 64 << 20;
@@ -85,7 +85,8 @@ fn plan_series(
     // It was merged under a longer retention.
     let oldest = segments.first()?;
     let overdue_ms = policy.keep_from_ms.saturating_sub(oldest.span_ms.0);
-    if oldest.index.is_some() && overdue_ms > span_ms_max && at_hand(oldest) {
+    let may_be_long = oldest.index.is_some() || oldest.kind == Kind::Repeats;
+    if may_be_long && overdue_ms > span_ms_max && at_hand(oldest) {
         return Some(Task::Rewrite(0..1));
     }
     let span_ms_max = span_ms_max.min(policy.local_ms.unwrap_or(Millis::MAX) / 2);
@@ -128,7 +129,7 @@ fn merge_from(run: &[Segment], limits: Limits, span_ms_max: Millis) -> Option<us
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Catalog, Edit, Kind};
+    use crate::{Catalog, Edit};
 
     const MINUTE_MS: Millis = 60_000;
     const DAY_MS: Millis = 1_440 * MINUTE_MS;

@@ -194,13 +194,14 @@ impl Rewriter {
         let span_ms = cover(output.index.entries.iter().map(|entry| entry.span_ms))?;
         let index = output.index.encode();
         output.checksum.update(&index);
+        let prefix = match self.kind {
+            Kind::Fixes | Kind::Pack => "",
+            Kind::Late => "late-",
+            Kind::Repeats => "late-repeats-",
+        };
         let segment = Segment {
             kind: self.kind,
-            name: format!(
-                "{}merged-{}",
-                if output.is_late { "late-" } else { "" },
-                span_ms.0 / 1000
-            ),
+            name: format!("{prefix}merged-{}", span_ms.0 / 1000),
             length: output.length() + index.len() as u64,
             checksum: output.checksum.digest(),
             born,

@@ -76,9 +76,12 @@ pub fn archive(saved: &[u8]) -> Option<(FileList, Bounds)> {
     decode_stored(2, saved).or_else(without_bounds).ok()
 }
 
-/// A catalog of history in version 2, which has no forks, or in version 1, which does not say whom its
-/// finished erasures were of either.
+/// A catalog of history in version 3, of which nothing is sifted, in version 2, which has no forks, or
+/// in version 1, which does not say whom its finished erasures were of either.
 pub fn catalog(saved: &[u8]) -> Option<Catalog> {
+    if let Ok((catalog, (tombstones, erased, lineage, forks))) = decode_stored(3, saved) {
+        return Some(Catalog { tombstones, erased, lineage, forks, ..catalog });
+    }
     if let Ok((catalog, (tombstones, erased, lineage))) = decode_stored(2, saved) {
         return Some(Catalog { tombstones, erased, lineage, ..catalog });
     }

@@ -106,6 +106,7 @@ impl Node {
         base.spawn(routes::pupil::run(self.routes.clone()));
         base.spawn(routes::checkpoint::run(self.routes.clone()));
         base.spawn(read::recall_sleepers::run(self.reads.clone()));
+        base.spawn(read::sifter::run(self.reads.clone()));
         base.spawn(read::feed::follow(self.reads.clone()));
     }
 

@@ -11,7 +11,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Millis, Vehicle};
 use convoy_formats::archive::decode_block;
-use convoy_history::{Catalog, Edit, Erasure, Filter, Policy, Rewriter, Segment, Task, plan};
+use convoy_history::{
+    Catalog, Edit, Erasure, Filter, Kind, Policy, Repeats, Rewriter, Segment, Task, plan,
+};
 use convoy_replica::{NodeId, Replica};
 use convoy_service::Charter;
 use futures::future::join_all;
@@ -62,8 +64,7 @@ enum Duty {
 }
 
 pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica) {
-    let mut compactor =
-        Compactor { node, history, replica, clean: Default::default(), unlisted: Vec::new() };
+    let mut compactor = Compactor::new(node, history, replica);
     let mut failures = 0;
     loop {
         let outcome =
@@ -87,6 +88,42 @@ fn bytes_of<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> u64 {
     segments.into_iter().map(|segment| segment.length).sum()
 }
 
+/// Lists the repeats that were found while the catalog was `seen`, and how far the search went.
+/// Returns false if another search or an erasure has come between.
+pub async fn note_sifted(
+    node: &HistoryNode,
+    history: &History,
+    replica: &Replica,
+    seen: &Catalog,
+    until_ms: Millis,
+    repeats: Repeats,
+) -> Result<bool> {
+    let _editing = history.editing.lock().await;
+    let catalog = history.catalog();
+    if catalog.sifted_until_ms != seen.sifted_until_ms || catalog.erased != seen.erased {
+        return Ok(false);
+    }
+    let born = catalog.version + 1;
+    let mut segment = None;
+    if let Some((file, made)) = node.env.background.run(move || repeats.into_file(born)).await {
+        let _turn = node.merging.lock().await;
+        let room = Claim::new(node, made.length).map_err(unavailable)?;
+        let mut draft = history.folder.draft("merge", room).await.map_err(unavailable)?;
+        draft.append(file.into()).await.map_err(unavailable)?;
+        assert!(draft.finish(&made).await.map_err(unavailable)?, "it has the bytes that were made");
+        segment = Some(made);
+    }
+    let edit = Edit::Sifted(until_ms, segment);
+    Compactor::new(node, history, replica).spread(&edit).await?;
+    commit(replica, catalog.version, edit).await
+}
+
+impl<'a> Compactor<'a> {
+    fn new(node: &'a HistoryNode, history: &'a History, replica: &'a Replica) -> Self {
+        Self { node, history, replica, clean: Default::default(), unlisted: Vec::new() }
+    }
+}
+
 impl Compactor<'_> {
     /// What is left to do while another copy leads.
     fn rest(&self) -> Result<bool> {
@@ -103,6 +140,7 @@ impl Compactor<'_> {
         if self.history.require_replayed(self.node).is_err() {
             return Ok(false);
         }
+        let _editing = self.history.editing.lock().await;
         let (catalog, policy) = (self.history.catalog(), self.policy(&charter).await);
         let mut outcome = Ok(false);
         for duty in [Duty::ListUpload, Duty::Tidy, Duty::Adopt, Duty::Erase] {
@@ -276,8 +314,11 @@ impl Compactor<'_> {
     async fn spread(&mut self, edit: &Edit) -> Result<()> {
         let segments = match edit {
             Edit::Adopt(segments) => segments.clone(),
-            Edit::Replace(_, Some(segment)) => vec![segment.clone()],
+            Edit::Replace(_, Some(segment)) | Edit::Sifted(_, Some(segment)) => {
+                vec![segment.clone()]
+            }
             Edit::Replace(_, None)
+            | Edit::Sifted(_, None)
             | Edit::Erase(_)
             | Edit::Erased
             | Edit::Lineage(_)
@@ -292,7 +333,8 @@ impl Compactor<'_> {
             match self.history.obtain_all(node, self.replica, one).await.map_err(unavailable)? {
                 Outcome::Here => stored.push(segment),
                 // It is listed all the same, so that the loss stays known and holds up nothing.
-                Outcome::Lost | Outcome::Unreadable if segment.index.is_none() => {}
+                Outcome::Lost | Outcome::Unreadable
+                    if segment.index.is_none() && segment.kind != Kind::Repeats => {}
                 _ => {
                     self.unlisted.clear();
                     return Err(unavailable(format!("{} cannot be read", segment.name)));

@@ -62,6 +62,7 @@ impl History {
         replica: &Replica,
         due_ms: Millis,
     ) -> Result<Millis> {
+        let due_ms = self.note_due(node, replica.state().term, due_ms).await?;
         if self.has_heard_all_leases(replica) || node.disk_is_nearly_full() {
             return Ok(self.keep_from_ms(node, due_ms));
         }

@@ -43,6 +43,11 @@ pub trait Archivist: Machine {
         Millis::MIN
     }
 
+    /// The first span of late fixes that have not been taken over, of those that reach an instant.
+    async fn late_span_from(&self, _from_ms: Millis) -> Option<Span> {
+        None
+    }
+
     /// The first `received` of the fixes that have not been taken over.
     async fn recent_from_ms(&self) -> Option<Millis> {
         None

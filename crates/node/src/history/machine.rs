@@ -24,7 +24,7 @@ use crate::rpc::Result;
 
 const EDIT_TAG: u8 = 126;
 const CATALOG_TAG: u8 = 0;
-const CATALOG_VERSION: u8 = 3;
+const CATALOG_VERSION: u8 = 4;
 
 pub struct WithHistory {
     history: Arc<History>,
@@ -40,8 +40,9 @@ fn load_catalog(stored: &[u8]) -> io::Result<Catalog> {
     if let Some(catalog) = crate::legacy::catalog(stored) {
         return Ok(catalog);
     }
-    let (catalog, (tombstones, erased, lineage, forks)) = decode_stored(CATALOG_VERSION, stored)?;
-    Ok(Catalog { tombstones, erased, lineage, forks, ..catalog })
+    let (catalog, (tombstones, erased, lineage, forks, sifted_until_ms)) =
+        decode_stored(CATALOG_VERSION, stored)?;
+    Ok(Catalog { tombstones, erased, lineage, forks, sifted_until_ms, ..catalog })
 }
 
 impl WithHistory {
@@ -99,7 +100,8 @@ impl WithHistory {
         let (catalog, adopted) = (state.catalog.clone(), state.adopted[1].clone());
         let compute = self.compute.clone();
         let extend = move |mut checkpoint: Checkpoint| {
-            let rest = (&catalog.tombstones, &catalog.erased, &catalog.lineage, &catalog.forks);
+            let Catalog { tombstones, erased, lineage, forks, sifted_until_ms, .. } = &*catalog;
+            let rest = (tombstones, erased, lineage, forks, sifted_until_ms);
             let catalog = Bytes::from(encode(&(CATALOG_VERSION, &catalog, rest)));
             checkpoint.state.splice(..0, encode(&(CATALOG_TAG, catalog)));
             checkpoint.handed_over.extend(adopted.keys().cloned());

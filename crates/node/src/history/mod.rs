@@ -25,6 +25,7 @@ mod recall;
 pub mod remote;
 mod resume;
 mod room;
+pub mod sifting;
 pub mod takeover;
 pub mod upkeep;
 
@@ -109,6 +110,8 @@ pub struct History {
     changed: Notify,
     /// Wakes compaction, to list an upload.
     uploaded: Notify,
+    /// Held from the making of a file until the edit that lists it, which any other edit would void.
+    editing: tokio::sync::Mutex<()>,
     /// Held while a file is being put in the folder.
     obtaining: tokio::sync::Mutex<()>,
     /// Cancelled when the copy ends. Its folder is then deleted, or passes to the next copy.
@@ -156,6 +159,8 @@ struct State {
     revocations: (usize, Millis),
     /// From when on each running export needs the fixes, and when its word lapses.
     leases: BTreeMap<Token, (Millis, Instant)>,
+    /// How far the fixes have been due to expire while this copy has led.
+    fronts: sifting::Fronts,
     /// The latest term in which this copy has led, and since when.
     led: Option<(u64, Instant)>,
     /// The jobs that wait for room on the disk, each under its name.
@@ -268,6 +273,7 @@ impl History {
             state: Mutex::default(),
             changed: Notify::new(),
             uploaded: Notify::new(),
+            editing: tokio::sync::Mutex::default(),
             obtaining: tokio::sync::Mutex::default(),
             stop,
             growth_bytes: node.growth_bytes.clone(),

@@ -213,6 +213,8 @@ async fn commit(
     let history = node.histories.of(node.log_of(shard)?)?;
     let knows_erasures = history.require_replayed(&node.histories).is_ok();
     let (charter, catalog) = (&copy.machine.charter, history.catalog());
+    // Deletion runs behind the front, until what was kept before it has been sifted.
+    let expired_ms = expired_ms.max(history.front_ms().unwrap_or(Millis::MIN));
     let has_expired = expired_ms > charter.settings.start_of(charter.first_slice);
     let long_ago_ms = received_ms - LATE_AGE_MS_MAX - charter.settings.ahead_ms_max;
     let has_unnamed = catalog.tombstones.unnamed_before_ms > Some(long_ago_ms);

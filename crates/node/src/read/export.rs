@@ -29,6 +29,7 @@ use crate::cluster::{losses, lost_logs};
 use crate::history::History;
 use crate::history::lease::{self, Leases};
 use crate::history::read::{Reader, first_to_have, hold, runs};
+use crate::history::sifting::DELAY_MS_MAX;
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::shard::State;
 use crate::shard::handover::fresh_maps;
@@ -159,6 +160,8 @@ pub struct Listing {
     /// The blocks of the fixes that are in no file yet.
     pub(super) unfiled: Vec<Bytes>,
     pub(super) unfiled_span_ms: Option<Span>,
+    /// For late fixes: the files that list the repeats.
+    pub(super) repeats: Vec<Source>,
     /// Fixes from before this may be gone.
     expired_ms: Millis,
     /// How many erasures the shard had had, at least.
@@ -192,7 +195,14 @@ impl Call for ListEvidence {
         history.require_replayed(&node.histories)?;
         crate::ingest::leader::settle_until(&node.ingest, query.shard, query.window.end).await?;
         copy.replica.read_barrier().await?;
-        let erased_count = history.catalog().erased.len();
+        let catalog = history.catalog();
+        let erased_count = catalog.erased.len();
+        let is_needed = |it: &&Segment| {
+            (query.kind, it.kind) == (Kind::Late, Kind::Repeats)
+                && overlaps(it.span_ms, &query.window)
+        };
+        let repeats =
+            Vec::from_iter(catalog.segments.iter().filter(is_needed).cloned().map(Source::History));
         let look = |state: &State| {
             let ((sources, erasures), archive) = (query.sources(state, &history), &state.archive);
             let (unfiled_span_ms, expired_ms) =
@@ -202,6 +212,7 @@ impl Call for ListEvidence {
                 erasures,
                 unfiled: Vec::new(),
                 unfiled_span_ms,
+                repeats: repeats.clone(),
                 expired_ms,
                 erased_count,
             }
@@ -280,7 +291,8 @@ pub async fn stream_rows(
     }
     // Late fixes are held against the timely ones of every shard, so those are kept too.
     let leased = shards_to_read(&node.view()?.topology.shard_maps, vehicle.as_ref(), Kind::Fixes);
-    let leases = Arc::new(lease::take(node.histories.clone(), leased.clone(), kept.start).await);
+    let lease_from_ms = if strikes_repeats { compared_from_ms(kept.start) } else { kept.start };
+    let leases = Arc::new(lease::take(node.histories.clone(), leased.clone(), lease_from_ms).await);
     kept.start = kept.start.max(leases.expired_ms());
     let (is_heavy, courteous, lease) = (vehicle.is_none(), node.clone(), leases.clone());
     // Waiting for a leader belongs in the stream, so that the client has its answer's head at once.
@@ -292,7 +304,7 @@ pub async fn stream_rows(
         let leases = if to_lease == leased {
             leases
         } else {
-            Arc::new(lease::take(node.histories.clone(), to_lease, kept.start).await)
+            Arc::new(lease::take(node.histories.clone(), to_lease, lease_from_ms).await)
         };
         let list = move |shard| {
             let (window, vehicles) = (window.clone(), vehicle.clone().map(|id| vec![id]));
@@ -376,19 +388,33 @@ fn ahead<T: Send + 'static>(
 }
 
 /// Lists the files that a query needs, and keeps them readable until the handle is dropped.
+pub(super) async fn list_present(
+    node: &Arc<ReadNode>,
+    query: Query,
+) -> Result<(Listing, AbortOnDropHandle<()>)> {
+    let group = node.log_of(query.shard)?;
+    let call = ListArchive(query);
+    let listing = node.call_group(group, &call, Bytes::new(), PATIENCE);
+    let listing = lost_logs::unless_lost(&node.cluster, group, listing).await?;
+    let names = listing.sources.iter().chain(&listing.repeats).map(Source::name).collect();
+    Ok((listing, AbortOnDropHandle::new(tokio::spawn(hold(node.histories.clone(), group, names)))))
+}
+
+/// [`list_present`], which fails if retention has taken any of what is to be `kept`.
 async fn list(
     node: &Arc<ReadNode>,
     query: Query,
     kept: &Range<Millis>,
     leases: &Leases,
 ) -> Result<(Listing, AbortOnDropHandle<()>)> {
-    let group = node.log_of(query.shard)?;
-    let call = ListArchive(query);
-    let listing = node.call_group(group, &call, Bytes::new(), PATIENCE);
-    let listing = lost_logs::unless_lost(&node.cluster, group, listing).await?;
+    let (listing, holding) = list_present(node, query).await?;
     lease::require_kept(&node.histories, kept, listing.expired_ms.max(leases.expired_ms()))?;
-    let names = listing.sources.iter().map(Source::name).collect();
-    Ok((listing, AbortOnDropHandle::new(tokio::spawn(hold(node.histories.clone(), group, names)))))
+    Ok((listing, holding))
+}
+
+/// Late fixes are also held against those that have expired, and whose deletion waits for the sifter.
+fn compared_from_ms(kept_from_ms: Millis) -> Millis {
+    kept_from_ms.saturating_sub(DELAY_MS_MAX)
 }
 
 /// [`read_shard`] for late fixes. What they may repeat is listed after them, so that none is missed.
@@ -399,7 +425,8 @@ async fn read_late(
     leases: Arc<Leases>,
 ) -> Result<Reads<Unscreened>> {
     let asked = Instant::now();
-    let earlier = |shard, kind| Query { shard, kind, window: kept.clone(), ..query.clone() };
+    let from_ms = compared_from_ms(kept.start).max(leases.expired_ms().min(kept.start));
+    let earlier = |shard, kind| Query { shard, kind, window: from_ms..kept.end, ..query.clone() };
     let (late, hold) = list(&node, earlier(query.shard, Kind::Late), &kept, &leases).await?;
     let (mut timely, mut holds) = (Vec::new(), vec![hold]);
     for shard in fresh_maps(&node, query.shard, PATIENCE).await?.heirs_of(query.shard) {
@@ -407,9 +434,8 @@ async fn read_late(
         timely.push((shard, listing));
         holds.push(hold);
     }
-    let from_ms = kept.start.max(query.window.start);
     let screen = Screen::new(query.shard, asked, late.erased_count);
-    let reader = LateReader::new(node, query, from_ms, late, timely).await?;
+    let reader = LateReader::new(node, query, kept.start, late, timely).await?;
     let step = |(mut reader, holds): (LateReader, _)| {
         ahead(async move {
             let read = reader.next().await?.map(|it| std::future::ready(Ok(it)).boxed());

@@ -28,17 +28,26 @@ pub async fn may_have_slipped_in(node: &ReadNode, vehicle: Vehicle, order_ms: Mi
     /// More than this node's clock and the shard's can differ by.
     const MARGIN_MS: Millis = 60_000;
     let first = async {
-        super::export::stream(
+        super::export::stream_rows(
             node.shared(),
             order_ms - MARGIN_MS..TIME_END_MS,
             Some(vehicle),
             Kind::Late,
+            false,
         )
         .await?
         .try_next()
         .await
     };
     !matches!(first.await, Ok(None))
+}
+
+/// The time from which on no copy of a fix has expired, if those that were received before
+/// `kept_from_ms` have. `None` while retention has deleted nothing.
+fn whole_from_ms(node: &ReadNode, kept_from_ms: Millis) -> Result<Option<Millis>> {
+    let charter = node.known_charter()?;
+    let has_expired = kept_from_ms > charter.settings.start_of(charter.first_slice);
+    Ok(has_expired.then(|| kept_from_ms + charter.settings.ahead_ms_max))
 }
 
 /// A file whose blocks can be read one by one.
@@ -116,6 +125,10 @@ pub struct LateReader {
     erasures: Vec<Erasure>,
     /// The late files, and then the timely ones of each shard that has held these vehicles.
     series: Vec<Series>,
+    /// The lists of repeats.
+    repeats: Series,
+    /// See [`whole_from_ms`].
+    whole_from_ms: Option<Millis>,
     /// The late files that have been opened.
     files: BTreeMap<usize, Arc<File>>,
     /// The blocks that are still to be read, each with its file's number.
@@ -127,11 +140,16 @@ impl LateReader {
     /// retained files of its kind until the window's end.
     pub async fn new(
         node: Arc<ReadNode>,
-        query: Query,
+        mut query: Query,
         kept_from_ms: Millis,
-        late: Listing,
+        mut late: Listing,
         timely: Vec<(usize, Listing)>,
     ) -> Result<Self> {
+        let whole_from_ms = whole_from_ms(&node, kept_from_ms)?;
+        if whole_from_ms.is_some() {
+            // A late file may outlast the list of its expired repeats.
+            query.window.start = query.window.start.max(kept_from_ms);
+        }
         let whole = |shard, kind| Query {
             shard,
             kind,
@@ -139,12 +157,20 @@ impl LateReader {
             ..query.clone()
         };
         let erasures = late.erasures.clone();
+        let sources = std::mem::take(&mut late.repeats);
+        let repeats = Series {
+            query: whole(query.shard, Kind::Repeats),
+            spans_ms: sources.iter().map(Source::span_ms).collect(),
+            sources,
+            unfiled: Vec::new(),
+            erasures: Vec::new(),
+        };
         let late = Series::new(whole(query.shard, Kind::Late), late);
         let timely =
             timely.into_iter().map(|(shard, it)| Series::new(whole(shard, Kind::Fixes), it));
         let (mut files, mut unread) = (BTreeMap::new(), Vec::new());
         for (number, span_ms) in late.spans_ms.iter().enumerate() {
-            if overlaps(*span_ms, &(kept_from_ms..query.window.end)) {
+            if overlaps(*span_ms, &(kept_from_ms.max(query.window.start)..query.window.end)) {
                 let file = late.open(&node, number).await?;
                 let blocks = file.index().blocks(&query.window, query.vehicles.as_deref());
                 unread.extend(blocks.into_iter().map(|entry| (number, entry)));
@@ -153,11 +179,35 @@ impl LateReader {
         }
         unread.sort_by(|a, b| a.1.key.cmp(&b.1.key));
         let series = [late].into_iter().chain(timely).collect();
-        Ok(Self { node, query, erasures, series, files, unread: unread.into() })
+        Ok(Self {
+            node,
+            query,
+            erasures,
+            series,
+            repeats,
+            whole_from_ms,
+            files,
+            unread: unread.into(),
+        })
     }
 
     /// The next fixes, or `None` after the last.
     pub async fn next(&mut self) -> Result<Option<Vec<ReceivedBatch>>> {
+        let Some(mut sieve) = self.next_sieve().await? else { return Ok(None) };
+        if let Some(whole_from_ms) = self.whole_from_ms {
+            for number in 0..self.repeats.sources.len() {
+                match self.strike_listed(&mut sieve, number, whole_from_ms).await {
+                    // The repeats of a lost list are shown.
+                    Ok(()) | Err(Fault::Service(ServiceError::Rejected(_))) => {}
+                    Err(fault) => return Err(fault),
+                }
+            }
+        }
+        Ok(Some(self.node.env.background.run(move || sieve.into_batches()).await))
+    }
+
+    /// The next fixes, held against those that are still stored.
+    pub async fn next_sieve(&mut self) -> Result<Option<Sieve>> {
         let mut sieve = self.fill().await?;
         if sieve.is_empty() {
             return Ok(None);
@@ -171,7 +221,36 @@ impl LateReader {
                 }
             }
         }
-        Ok(Some(self.node.env.background.run(move || sieve.into_batches()).await))
+        Ok(Some(sieve))
+    }
+
+    /// Strikes out what one list has of the repeats of fixes that may have expired.
+    async fn strike_listed(
+        &self,
+        sieve: &mut Sieve,
+        number: usize,
+        whole_from_ms: Millis,
+    ) -> Result<()> {
+        if !overlaps(self.repeats.spans_ms[number], &self.query.window) {
+            return Ok(());
+        }
+        let vehicles = sieve.vehicles_in(&(Millis::MIN..=whole_from_ms), true);
+        if vehicles.is_empty() {
+            return Ok(());
+        }
+        let file = self.repeats.open(&self.node, number).await?;
+        for run in runs(&file.index().blocks(&self.query.window, Some(&vehicles))) {
+            for block in file.read(run).await? {
+                self.give_way().await;
+                let mut taken = std::mem::take(sieve);
+                let strike = move || {
+                    taken.strike_listed(&decode_block(&block).map_err(unavailable)?, whole_from_ms);
+                    Result::Ok(taken)
+                };
+                *sieve = self.node.env.background.run(strike).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn give_way(&self) {

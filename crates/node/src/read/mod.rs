@@ -18,6 +18,7 @@ pub mod paths;
 pub mod published;
 pub mod recall_sleepers;
 pub mod screen;
+pub mod sifter;
 pub mod sight;
 pub mod status;
 pub mod tracks;

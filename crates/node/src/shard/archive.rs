@@ -63,7 +63,11 @@ fn file_name(kind: Kind, number: u64) -> String {
 
 /// What a shard's file holds, whether it has been merged or not.
 pub fn kind_of(file_name: &str) -> Kind {
-    if file_name.starts_with(LATE_PREFIX) { Kind::Late } else { Kind::Fixes }
+    match file_name.strip_prefix(LATE_PREFIX) {
+        Some(rest) if rest.starts_with("repeats-") => Kind::Repeats,
+        Some(_) => Kind::Late,
+        None => Kind::Fixes,
+    }
 }
 
 pub(super) fn encode_timely(fixes: convoy_detect::Unfiled) -> Vec<u8> {

@@ -42,6 +42,14 @@ impl Archivist for ShardMachine {
         self.glance(|state| state.archive.keep_from_ms()).await
     }
 
+    async fn late_span_from(&self, from_ms: Millis) -> Option<Span> {
+        self.glance(|super::State { archive, .. }| {
+            let filed = archive.files(Kind::Late).map(|(_, span)| span);
+            filed.chain(archive.unfiled_span(Kind::Late)).find(|span| span.1 >= from_ms)
+        })
+        .await
+    }
+
     async fn recent_from_ms(&self) -> Option<Millis> {
         self.peek(|super::State { shard, archive, .. }| {
             let adopted_ms = shard.has_adopted_fixes().then(|| shard.reload_from_ms());

@@ -1,5 +1,6 @@
 //! History that is adopted, merged, copied, uploaded and erased, at a pace that a short run can show.
 
+mod expired;
 mod going_back;
 mod journals;
 mod kept;
