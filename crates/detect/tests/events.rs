@@ -278,6 +278,38 @@ fn size_duration_and_crowd_are_settings() {
     );
 }
 
+/// The piece has the crowd's smallest member, and the rest has quiet ones that came after the cut.
+#[test]
+fn a_piece_that_bears_its_crowds_banner_is_held_back() {
+    let (whole, thinned) = ("xxxxxxxxx....", "xxxxxxx__xxxx");
+    check(
+        Settings { crowd_above: 4, ..settings() },
+        |_, _| false,
+        &[whole, whole, thinned, thinned, thinned, "yyxxxxx__xxxx"],
+        &[
+            "11: 11-a starts abcdefghi; Crowd 9 at a0",
+            "12: 11-a + -hi was Crowd; Crowd 7 at a0",
+            "13: 11-a +jklm - was Crowd; Crowd 11 at a0",
+            "15: 11-a + -ab was Crowd; Crowd 9 at c0",
+        ],
+    );
+}
+
+/// Nothing changes for `a` and `b`, so their shards do not send them unasked.
+#[test]
+fn parked_vehicles_are_a_group_once_the_held_piece_beside_them_has_gone() {
+    let story = ["..xxxxxx", "..xxxxxx", "xxxxx___", "xxxxx___", "xxxxx___", "xx______"];
+    for linger_slices in [0, 8] {
+        let settings = Settings { crowd_above: 5, linger_slices, ..settings() };
+        let mut expected = vec!["11: 11-c starts cdefgh; Crowd 6 at c0"];
+        if linger_slices == 0 {
+            expected.push("12: 11-c goes silent; Crowd 6 at c0");
+        }
+        expected.push("15: 15-a starts ab; Stationary 2 at a0");
+        check(settings, |_, _| false, &story, &expected);
+    }
+}
+
 /// Vehicles that mostly stay in one of a few clusters, whose labels now and then change.
 fn random_story(rng: &mut StdRng) -> Vec<String> {
     let mut labels = *b"..wxyz";

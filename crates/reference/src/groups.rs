@@ -18,6 +18,7 @@ const BAND_SEGMENTS: usize = 30_000;
 #[derive(Clone)]
 pub struct Snapshot {
     clusters: Vec<Option<NonZeroU32>>,
+    /// Only a segment in a cluster counts as moving.
     moving: Vec<bool>,
 }
 
@@ -56,10 +57,11 @@ impl Snapshot {
         // A cluster that is too small for a group now counts for none after a change either.
         let counts = |&cluster: &u32| sizes[cluster as usize] >= settings.group_size;
         let name = |cluster: &Option<u32>| NonZeroU32::new(cluster.filter(counts)? + 1);
-        Self {
-            clusters: clusters.par_iter().map(name).collect(),
-            moving: segments.par_iter().map(|it| it.is_some_and(|it| it.is_moving())).collect(),
-        }
+        let clusters: Vec<_> = clusters.par_iter().map(name).collect();
+        let moves = |(segment, cluster): (&Option<Segment>, &Option<_>)| {
+            cluster.is_some() && segment.is_some_and(|it| it.is_moving())
+        };
+        Self { moving: segments.par_iter().zip(&clusters).map(moves).collect(), clusters }
     }
 
     pub fn is_moving(&self, number: usize) -> bool {

@@ -143,11 +143,73 @@ impl Case {
                 time_ms += interval_ms;
             }
         }
+        Self::of(seed, settings, rows, end_ms + pause_ms, rng)
+    }
+
+    /// A car park that is just dense enough to chain. So it splits whenever a tracker stops or a vehicle
+    /// drives to another space, and its pieces mix members of cuts with quiet vehicles that came later.
+    /// With an even seed, four carriers also fail once each.
+    fn car_park(seed: u64) -> Self {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let settings = Settings {
+            group_size: rng.random_range(2..6),
+            duration_ms: rng.random_range(3..9) * 10_000,
+            crowd_above: rng.random_range(6..30),
+            rejudge_slices: rng.random_range(0..3),
+            linger_slices: *[0, 1, 8].choose(rng).unwrap(),
+            reckon_ms_max: *[0, 35_000].choose(rng).unwrap(),
+            routes: false,
+            ..Settings::default()
+        };
+        let origin = random_origin(rng);
+        let vehicles = rng.random_range(20..120);
+        let length_m = f64::from(vehicles) * rng.random_range(6.0..25.0);
+        let odds_of_silence = rng.random_range(0.001..0.02);
+        let odds_of_a_drive = rng.random_range(0.001..0.02);
+        let end_ms = START_MS + 100 * settings.slice_ms;
+        let carriers = &mut StdRng::seed_from_u64(!seed);
+        let outage = |_| {
+            let start_ms = carriers.random_range(START_MS..end_ms);
+            start_ms..start_ms + carriers.random_range(70_000..300_000)
+        };
+        let outages = Vec::from_iter((0..4).map(outage));
+        let mut rows = Vec::new();
+        for number in 0..vehicles {
+            let outage = outages.choose(carriers).filter(|_| seed.is_multiple_of(2));
+            let delay_ms = *[0, 0, 40_000].choose(rng).unwrap();
+            let mut space_m = rng.random_range(0.0..length_m);
+            let mut east_m = space_m;
+            let mut time_ms = START_MS + rng.random_range(0..settings.slice_ms);
+            while time_ms < end_ms {
+                if rng.random_bool(odds_of_silence) {
+                    time_ms += rng.random_range(70_000..400_000);
+                }
+                if rng.random_bool(odds_of_a_drive) {
+                    space_m = rng.random_range(0.0..length_m);
+                }
+                east_m += (space_m - east_m).clamp(-200.0, 200.0);
+                let fix = Fix::new(time_ms, moved(origin, [east_m, rng.random_range(-3.0..3.0)]));
+                if outage.is_none_or(|it| !it.contains(&time_ms)) {
+                    rows.push((time_ms + delay_ms, format!("v{number}"), fix));
+                }
+                time_ms += settings.slice_ms;
+            }
+        }
+        Self::of(seed, settings, rows, end_ms, rng)
+    }
+
+    /// Puts the rows in the order of their arrival, and draws the changes of the settings.
+    fn of(
+        seed: u64,
+        settings: Settings,
+        mut rows: Vec<(Millis, String, Fix)>,
+        end_ms: Millis,
+        rng: &mut StdRng,
+    ) -> Self {
         rows.retain(|(_, _, fix)| fix.check().is_ok());
         rows.shuffle(rng);
         rows.sort_by_key(|(received_ms, ..)| *received_ms);
-        let (first, last) =
-            (settings.closed_at(rows[0].0) + 1, settings.slice_of(end_ms + pause_ms) + 20);
+        let (first, last) = (settings.closed_at(rows[0].0) + 1, settings.slice_of(end_ms) + 20);
         let mut from_slice = first;
         let change = |_| {
             from_slice += [1, 2, 5, 15, 25].choose(rng).unwrap();
@@ -314,6 +376,16 @@ fn compare_with_the_reference(moves_share: f64) {
     };
     let seen: BTreeSet<_> = seeds(200).into_par_iter().flat_map_iter(run).collect();
     assert_eq!(seen, MARKS.into(), "the traffic makes every sort of event");
+}
+
+#[test]
+fn the_pieces_of_a_car_park_are_held_back_as_the_reference_holds_them() {
+    // Each fault that this has found showed on about one seed in 500. These are some of those seeds.
+    const TELLING: [u64; 6] = [259, 343, 653, 1_335, 2_109, 3_599];
+    seeds(40).into_par_iter().chain(TELLING).map(Case::car_park).for_each(|case| {
+        let (expected, _) = case.reference(case.first, Roster::default());
+        case.assert_same(&case.with_moves(1.0, 0.05).0, &expected);
+    });
 }
 
 #[test]

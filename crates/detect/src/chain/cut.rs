@@ -49,13 +49,34 @@ impl CutId {
     }
 }
 
+/// How much a member had moved in the duration up to its cut. A count would lose its meaning when the
+/// duration changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Gait {
+    Stood,
+    Crept,
+    Drove,
+}
+
+impl Gait {
+    /// That of a vehicle that was moving in so many segments.
+    pub fn of(settings: &Settings, moving: u8) -> Self {
+        if moving <= quiet::moving_max(settings) {
+            Self::Stood
+        } else if 2 * usize::from(moving) < settings.duration_slices() {
+            Self::Crept
+        } else {
+            Self::Drove
+        }
+    }
+}
+
 /// What a cut records of one member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Share {
     /// Where it was at the start of the cut's slice.
     pub place: Point,
-    /// In how many segments of the duration up to that slice it was moving.
-    pub moving: u8,
+    pub gait: Gait,
     /// The first slice, from that one on, in which it had no segment.
     pub unheard_in: Option<Slice>,
 }
@@ -268,7 +289,7 @@ fn is_in_doubt(
     // same dead spot.
     let is_back = 2 * own.iter().filter(|it| it.then.unheard_in.is_some()).count() > own.len();
     let onset_end = Some(slice + settings.onset_slices());
-    let drove = |fellow: &Fellow| 2 * usize::from(fellow.then.moving) >= settings.duration_slices();
+    let drove = |fellow: &Fellow| fellow.then.gait == Gait::Drove;
     let is_missing = |it: &&Fellow| is_back || drove(it) || it.then.unheard_in <= onset_end;
     let missing = unheard.filter(is_missing).count();
     DOUBTED_BY_ONE_IN * missing >= neighbours.len()
@@ -308,7 +329,7 @@ fn has_left(
 
 /// Whether most of a set stood when its group was cut, and are now under way.
 fn has_set_off(settings: &Settings, own: &[&Fellow]) -> bool {
-    let stood = |fellow: &Fellow| fellow.then.moving <= quiet::moving_max(settings);
+    let stood = |fellow: &Fellow| fellow.then.gait == Gait::Stood;
     let count = own.iter().filter(|it| stood(it) && is_under_way(settings, it.moving)).count();
     2 * count > own.len()
 }

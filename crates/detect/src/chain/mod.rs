@@ -30,7 +30,7 @@ use bytes::Bytes;
 use convoy_core::{Event, GroupEvent, Kind, Settings, ShardMap, Slice, Vehicle, Warning};
 
 pub(crate) use confirm::is_under_way;
-pub(crate) use cut::{CutId, Fellow, Share};
+pub(crate) use cut::{CutId, Fellow, Gait, Share};
 use cut::{Cuts, Needs};
 pub(crate) use forming::Prospect;
 pub(crate) use quiet::moving_max as quiet_moving_max;

@@ -23,6 +23,12 @@ pub fn sure_kind(settings: &Settings, size: usize, moving: usize, quiet: usize) 
     Some(kind(settings, size, moving)).filter(|&least| least == kind(settings, size, most))
 }
 
+/// Whether a set that a cut held back may have had enough quiet vehicles for a group, if it had so many
+/// others. Over half of such a set is in the cut, and so is never quiet.
+pub fn may_have_been_held_with(settings: &Settings, others: usize) -> bool {
+    others > settings.group_size as usize
+}
+
 /// Lets the bearer stand for the quiet vehicles of a block. Returns false if they must be heard.
 pub fn account_for(settings: &Settings, members: &mut [Candidate]) -> bool {
     let (mut in_old, mut in_new, mut in_core, mut moving, mut bearer) = (0, 0, 0, 0, None);
@@ -36,8 +42,10 @@ pub fn account_for(settings: &Settings, members: &mut [Candidate]) -> bool {
             bearer = Some((at, size as usize));
         }
     }
-    // Without an old group the quiet ones are too few for a new one, but may complete it.
-    let Some((bearer, old_size)) = bearer else { return in_new == 0 };
+    // Without an old group the quiet ones were held back, or are too few for a new one but may complete it.
+    let Some((bearer, old_size)) = bearer else {
+        return in_new == 0 && !may_have_been_held_with(settings, in_old);
+    };
     // More than the group had is a collision, which shows once all are heard.
     let Some(quiet) = old_size.checked_sub(in_old) else { return false };
     let (core, new_size) = (in_core + quiet, in_new + quiet);
@@ -45,6 +53,9 @@ pub fn account_for(settings: &Settings, members: &mut [Candidate]) -> bool {
         && 2 * core > old_size.max(new_size)
         && new_size >= settings.group_size as usize
         && sure_kind(settings, new_size, moving, quiet).is_some();
-    members[bearer].followers = quiet as u32;
+    // Otherwise the bearer may be in another set than they are, which would then seem larger than it is.
+    if carries_on {
+        members[bearer].followers = quiet as u32;
+    }
     quiet == 0 || carries_on
 }

@@ -39,6 +39,9 @@ impl Summary {
             _ if scope == Scope::All => true,
             [SAME_LABELS, SAME_LABELS] => was.is_some(),
             [SAME_LABELS, _] => false,
+            [_, SAME_LABELS] if was.is_none() => {
+                !quiet::may_have_been_held_with(settings, size as usize)
+            }
             _ => size == self.size,
         };
         if self.mixed || !is_counted || size < self.size {

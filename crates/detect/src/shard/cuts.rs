@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::fleet::Slot;
 use super::nominate::Reserve;
 use super::{Segments, Shard};
-use crate::chain::{CutId, Fellow, Nominations, Share, Wanted};
+use crate::chain::{CutId, Fellow, Gait, Nominations, Share, Wanted};
 use crate::track::place_at_start;
 
 /// One vehicle's shares, oldest first.
@@ -124,9 +124,10 @@ impl Shard {
         segment: Option<&Segment>,
     ) -> Option<Fellow<'_>> {
         let view = self.fleet.fixes(slot as Slot, &self.rule).cleaned_view(&self.earlier_window());
+        let moving = self.history.moving(&self.history.pasts[slot], reserve.marks[slot]);
         let share = Share {
             place: place_at_start(self.settings(), self.next, &view)?,
-            moving: self.history.moving(&self.history.pasts[slot], reserve.marks[slot]),
+            gait: Gait::of(self.settings(), moving),
             unheard_in: None,
         };
         Some(self.fellow(reserve, slot, segment, None, share))

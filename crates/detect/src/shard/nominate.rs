@@ -162,12 +162,16 @@ impl Shard {
         let mut cuts = reader(self.cuts.by_slot());
         let mut names = Vec::new();
         self.each_candidate(segments, &reserve, &slots, |slot, _, candidate, banner| {
-            // A member of a group that lingers ties it to a block only if it may be in a new group.
-            if candidate.lingers && candidate.label == NO_LABELS {
+            let shares = cuts(slot);
+            // A member of a group that lingers ties it to a block only if it may be in a new group, or may
+            // leave one behind: the quiet vehicles of a set that its cut held back.
+            let may_have_been_held =
+                || shares.is_some() && self.history.pasts[slot].labelled == self.history.whole();
+            if candidate.lingers && candidate.label == NO_LABELS && !may_have_been_held() {
                 return;
             }
             names.clear();
-            if let Some(shares) = cuts(slot) {
+            if let Some(shares) = shares {
                 names.extend(self.counting(shares).map(|(id, _)| id.name().to_le_bytes()));
             }
             let candidate = Candidate { sent_cuts: &names, ..candidate };
