@@ -83,6 +83,38 @@ The trips that end in SUMO's gridlock are those of vehicles that stand. So a mem
 SUMO chose between those two. On seeds 1,000 to 1,399, the false groups and the delays of five that leave during an outage are as above.
 The test is `trackers_that_stop_one_after_another_*`. It failed on at least 12 of its 20 seeds, and passes 60 new ones.
 
+## Large pieces, and crowds that fade
+
+Two more testers (models) found what the rule still let through. A piece of over 50 was not judged, so it started as a second crowd, and triage raised it again (N631).
+And a standing crowd that lost under a twentieth in each slice was in no cut, so those that came back first were a small standing group (N581).
+
+**Large pieces** are now judged like small ones, but only if they are nobody's heir, and the cut's other members may be the crowd. Without that condition, a crowd that has ended and comes back would be held for 18 minutes.
+A shard does not know who is in a group. So "may be the crowd" is that over 50 are heard, or that one bears a crowd's banner.
+The first try held a large set whenever its company had five more and one was back. That held half of a crowd that had really parted, for three minutes after the outage (1 of 8 cases). Now the rival must be in the company.
+Two halves of a hot spot would cost the product of their sizes, so a company of over 64 is searched through an R-tree.
+
+**Fading** cuts a crowd once a period for fewer unheard, even if they stand:
+
+| a crowd is cut for one in | returning crowds with a small group, of 100 | SUMO's true groups lost: as it is; a fifth out; half out |
+|---|---|---|
+| 20, as before | 20 | |
+| 35 | 5 | 0; 0; 0 |
+| **50** | 0 | 0; 0; 0 |
+| 70 | 0 | 0; 1; 1 |
+| 100 | not counted in this way | 0; 1; 1 |
+
+Both columns chose the figure, so it is tuned to them. Below it, silence cannot be told from trips that end, which the definition states as a limit.
+Its price is that a depot of under 100 is cut whenever two trackers stop in one slice, and its members are then never quiet for 18 minutes.
+
+On seeds 1,000 to 1,399, which chose nothing:
+
+| of 400 | |
+|---|---|
+| crowds in large pieces that give a second group | 0; about 300 with no cuts |
+| standing crowds that come back as a small group | 3. They were not traced |
+| crowds that really part in an outage, and are not two crowds within two minutes | 3. They were not traced. A half that silence has cut again would be held back |
+| five that leave during an outage: no later; within 30 s; within 90 s | 265; 350; 387, as before |
+
 ## Cost
 
 Without cuts a shard sends 4 more bytes to each reducer. `scan --timings` ran on one thread, in the dev profile, three times alternately, on a busy machine. The input was 700 s of 60,000 vehicles, with a jam of 3,000 and a hot spot of 4,000.

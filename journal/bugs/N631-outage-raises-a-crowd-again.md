@@ -1,6 +1,6 @@
 # N631: an outage raises a moving crowd again
 
-State: open. No fix has been tried.
+State: fixed; see [unheard is not gone](../unheard-is-not-gone.md#large-pieces-and-crowds-that-fade).
 
 **Found by** an independent tester (a model), in [the check of the promises](../promises-after-the-gate.md). Release 0.6.1 was not tried.
 

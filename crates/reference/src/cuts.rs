@@ -45,6 +45,8 @@ pub struct Present<'a> {
     pub segments: &'a [Option<Segment>],
     /// One duration's slices, up to this one.
     pub history: &'a VecDeque<Snapshot>,
+    /// The smallest member of each crowd of the slice before.
+    pub heads_of_crowds: HashSet<usize>,
 }
 
 fn distance_m(from: &[Point], to: Point) -> f64 {
@@ -67,9 +69,11 @@ impl Present<'_> {
         let size = group.vehicles.len();
         let is_long_convoy =
             group.kind == Kind::Convoy && size >= 2 * self.settings.group_size as usize;
-        let is_news = |it: &usize| is_under_way(self.history, *it) && !cut_lately.contains(it);
-        (group.kind == Kind::Crowd || is_long_convoy)
-            && (20 * unheard.len() >= size || unheard.iter().any(is_news))
+        let news = Vec::from_iter(unheard.iter().filter(|it| !cut_lately.contains(it)));
+        let has_lost_a_driver = news.iter().any(|&&it| is_under_way(self.history, it));
+        let is_crowd = group.kind == Kind::Crowd;
+        (is_crowd || is_long_convoy) && (20 * unheard.len() >= size || has_lost_a_driver)
+            || is_crowd && 50 * news.len() >= size
     }
 
     /// Whether a cut holds back a set, whose numbers are sorted.
@@ -85,8 +89,22 @@ impl Present<'_> {
             cut.members.iter().partition(|it| latest.are_together(it.number, set[0]));
         let all_heard = cut.members.iter().filter(|it| self.place(it.number).is_some()).count();
         let group_size = self.settings.group_size as usize;
-        let is_the_bulk = company.len() > self.settings.crowd_above as usize
-            || company.len() >= set.len() + group_size && 2 * company.len() > all_heard;
+        let crowd_above = self.settings.crowd_above as usize;
+        let is_small = self.settings.warning_sizes().contains(&set.len());
+        let rival_it = |members: &[Member]| {
+            let outside = members.iter().filter(|it| !is_in_set(it));
+            outside.clone().filter(|it| self.place(it.number).is_some()).count() > crowd_above
+                || outside.clone().any(|it| self.heads_of_crowds.contains(&it.number))
+        };
+        if !is_small && !rival_it(&cut.members) {
+            return false;
+        }
+        let is_the_bulk = if is_small {
+            company.len() > crowd_above
+                || company.len() >= set.len() + group_size && 2 * company.len() > all_heard
+        } else {
+            rival_it(&company)
+        };
         if is_the_bulk && company.iter().any(|it| it.unheard_in.is_some()) {
             return true;
         }

@@ -327,12 +327,21 @@ impl Reference {
         segments: &Segments,
         sets: Vec<Found>,
     ) -> ((Vec<Found>, Vec<Found>), Vec<Cut>) {
-        let present = Present { settings, segments, history: &self.history };
-        let small_groups = self.roster.groups.values().filter(|it| it.kind != Kind::Crowd);
-        let heirs = events::heirs(small_groups, &sets);
+        let (crowds, small_groups): (Vec<_>, Vec<_>) =
+            self.roster.groups.values().partition(|it| it.kind == Kind::Crowd);
+        let heads = crowds.iter().filter_map(|it| self.fleet.number(&it.vehicles[0]));
+        let present = Present {
+            settings,
+            segments,
+            history: &self.history,
+            heads_of_crowds: heads.collect(),
+        };
+        let heirs = events::heirs(small_groups.into_iter(), &sets);
+        let heirs_of_crowds = events::heirs(crowds.into_iter(), &sets);
         let mut homes = HashMap::default();
         for (index, set) in sets.iter().enumerate() {
-            if settings.warning_sizes().contains(&set.numbers.len()) && !heirs.contains(&index) {
+            let is_small = settings.warning_sizes().contains(&set.numbers.len());
+            if !heirs.contains(&index) && (is_small || !heirs_of_crowds.contains(&index)) {
                 homes.extend(set.numbers.iter().map(|&number| (number, index)));
             }
         }

@@ -7,8 +7,8 @@ use std::f64::consts::TAU;
 use std::ops::Range;
 
 use convoy_core::{
-    Ending, Event, Fix, GroupChange, Kind, Millis, Point, ReceivedBatch, Roster, Settings, Slice,
-    SliceEvents,
+    Ending, Event, Fix, GroupChange, GroupEvent, Kind, Millis, Point, ReceivedBatch, Roster,
+    Settings, Slice, SliceEvents,
 };
 use convoy_detect::Shard;
 use convoy_detect::local::Local;
@@ -56,6 +56,8 @@ enum Victims {
     Tunnel,
     /// Those of one carrier, one after another in no order, within five minutes.
     Trickle,
+    /// Those of one carrier, from one end of the crowd to the other, within so many seconds.
+    Sweep(f64),
 }
 
 #[derive(Clone, Debug)]
@@ -74,6 +76,8 @@ struct Case {
     outage: Option<Outage>,
     /// When five turn off, and drive away at 15 m/s.
     leave_s: Option<f64>,
+    /// When the front half of the crowd does so.
+    part_s: Option<f64>,
     end_s: f64,
 }
 
@@ -145,6 +149,7 @@ impl Outage {
             Victims::Scattered | Victims::Stretch => 0.0,
             Victims::Tunnel => back_m / crowd.speed_mps,
             Victims::Trickle => StdRng::seed_from_u64(vehicle as u64).random_range(0.0..300.0),
+            Victims::Sweep(span_s) => span_s * crowd.rank(vehicle) as f64 / crowd.size as f64,
         }
     }
 }
@@ -154,11 +159,33 @@ impl Case {
         let rng = &mut StdRng::seed_from_u64(seed);
         let crowd = Crowd::new(rng);
         let outage = Outage::new(rng, &crowd);
-        Self { seed, crowd, end_s: outage.span_s.end + 300.0, outage: Some(outage), leave_s: None }
+        let end_s = outage.span_s.end + 300.0;
+        Self { seed, crowd, end_s, outage: Some(outage), leave_s: None, part_s: None }
+    }
+
+    /// A single file, in which the outage opens only a few gaps.
+    fn of_large_pieces(seed: u64) -> Self {
+        let rng = &mut StdRng::seed_from_u64(!seed);
+        let mut case = Self::new(seed);
+        case.crowd = Crowd {
+            size: rng.random_range(150..=400),
+            lanes: 1,
+            spacing_m: rng.random_range(10.0..16.0),
+            shear_mps: 0.0,
+            wave_m: 0.0,
+            ..case.crowd
+        };
+        let outage = case.outage.as_mut().unwrap();
+        outage.span_s.end = outage.span_s.start + rng.random_range(60.0..400.0);
+        outage.share = rng.random_range(0.2..0.45);
+        case.end_s = outage.span_s.end + 300.0;
+        case
     }
 
     fn place_m(&self, vehicle: usize, time_s: f64) -> [f64; 2] {
-        let Some(leave_s) = self.leave_s.filter(|&it| vehicle < LEAVERS && time_s > it) else {
+        let leave_s = self.leave_s.filter(|_| vehicle < LEAVERS);
+        let part_s = self.part_s.filter(|_| self.crowd.rank(vehicle) < self.crowd.size / 2);
+        let Some(leave_s) = leave_s.or(part_s).filter(|&it| time_s > it) else {
             return self.crowd.place_m(vehicle, time_s);
         };
         // They turn outwards for 15 s, and keep their places in the file.
@@ -179,7 +206,9 @@ impl Case {
         let is_victim = |vehicle| match outage.victims {
             _ if vehicle < LEAVERS && self.leave_s.is_some() => false,
             Victims::Tunnel => true,
-            Victims::Scattered | Victims::Trickle => rng.random_bool(outage.share),
+            Victims::Scattered | Victims::Trickle | Victims::Sweep(_) => {
+                rng.random_bool(outage.share)
+            }
             Victims::Stretch => (from..from + count).contains(&self.crowd.rank(vehicle)),
         };
         (0..size).map(is_victim).collect()
@@ -337,6 +366,24 @@ fn changes(slices: &[SliceEvents]) -> impl Iterator<Item = &GroupChange> {
     })
 }
 
+/// How many groups start beside another, or from one.
+fn pieces(slices: &[SliceEvents]) -> usize {
+    let is_piece = |it: &&_| matches!(it, GroupChange::Started { from, .. } if !from.is_empty());
+    let mut roster = Roster::default();
+    let most = slices.iter().map(|slice| {
+        roster.apply(&slice.events);
+        roster.groups.len()
+    });
+    most.max().unwrap_or(0).saturating_sub(1) + changes(slices).filter(is_piece).count()
+}
+
+/// The sizes of the groups that a case ends with.
+fn last_sizes(slices: &[SliceEvents]) -> Vec<usize> {
+    let mut roster = Roster::default();
+    slices.iter().for_each(|slice| roster.apply(&slice.events));
+    roster.groups.values().map(|it| it.vehicles.len()).collect()
+}
+
 /// Runs a trial on each seed. It says whether its case would fail without cuts, as many must.
 fn try_all(count: u64, trial: impl Fn(u64) -> Result<bool, String> + Sync + Send) {
     let results: Vec<_> = seeds(count).into_par_iter().map(trial).collect();
@@ -418,16 +465,6 @@ fn silence_makes_no_second_convoy_of_a_part_of_one() {
         let outage = case.outage.as_mut().unwrap();
         outage.share = rng.random_range(0.05..0.5);
         outage.victims = *[Victims::Scattered, Victims::Stretch].choose(rng).unwrap();
-        let pieces = |slices: &[SliceEvents]| {
-            let is_piece =
-                |it: &&_| matches!(it, GroupChange::Started { from, .. } if !from.is_empty());
-            let mut roster = Roster::default();
-            let most = slices.iter().map(|slice| {
-                roster.apply(&slice.events);
-                roster.groups.len()
-            });
-            most.max().unwrap_or(0).saturating_sub(1) + changes(slices).filter(is_piece).count()
-        };
         if pieces(&case.heard().events_without_cuts()) > 0 {
             return Ok(false);
         }
@@ -435,6 +472,90 @@ fn silence_makes_no_second_convoy_of_a_part_of_one() {
             return Err(format!("{case:?}"));
         }
         Ok(pieces(&case.events_without_cuts()) > 0)
+    });
+}
+
+#[test]
+fn silence_makes_no_second_crowd_of_a_part_of_one() {
+    try_all(24, |seed| {
+        let mut case = Case::of_large_pieces(seed);
+        let outage = case.outage.as_ref().unwrap();
+        case.end_s +=
+            (0..case.crowd.size).map(|it| outage.lag_s(&case.crowd, it)).fold(0.0, f64::max);
+        if pieces(&case.heard().events_without_cuts()) > 0 {
+            return Ok(false);
+        }
+        let events = case.events();
+        if pieces(&events) > 0 {
+            return Err(format!("a second group: {case:?}"));
+        }
+        if last_sizes(&events) != [case.crowd.size] {
+            return Err(format!("it is not one crowd again: {case:?}"));
+        }
+        Ok(pieces(&case.events_without_cuts()) > 0)
+    });
+}
+
+#[test]
+fn a_crowd_that_parts_in_an_outage_is_two_crowds() {
+    try_all(8, |seed| {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut case = Case::of_large_pieces(seed);
+        case.crowd.size = case.crowd.size.max(200);
+        let outage = case.outage.as_mut().unwrap();
+        outage.share = rng.random_range(0.05..0.15);
+        outage.victims = Victims::Scattered;
+        let part_s = rng.random_range(outage.span_s.clone());
+        case.part_s = Some(part_s);
+        case.end_s = part_s + 120.0;
+        let sizes = last_sizes(&case.events());
+        let has_two = |sizes: &[usize]| sizes.iter().filter(|&&size| size > 50).count() >= 2;
+        if has_two(&last_sizes(&case.events_without_cuts())) && !has_two(&sizes) {
+            return Err(format!("{sizes:?}: {case:?}"));
+        }
+        Ok(has_two(&sizes))
+    });
+}
+
+#[test]
+fn a_standing_crowd_that_is_heard_again_bit_by_bit_is_no_small_group() {
+    try_all(24, |seed| {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut case = Case::new(seed);
+        case.crowd = Crowd {
+            size: rng.random_range(100..=300),
+            lanes: rng.random_range(2..6),
+            spacing_m: rng.random_range(8.0..15.0),
+            speed_mps: *[0.0, 1.0].choose(rng).unwrap(),
+            shear_mps: 0.0,
+            wave_m: 0.0,
+            ..case.crowd
+        };
+        let outage = case.outage.as_mut().unwrap();
+        outage.span_s.end = outage.span_s.start + rng.random_range(180.0..400.0);
+        outage.share = rng.random_range(0.5..1.0);
+        let sweep = Victims::Sweep(rng.random_range(150.0..300.0));
+        outage.victims = *[sweep, Victims::Trickle].choose(rng).unwrap();
+        case.end_s = outage.span_s.end + 540.0;
+        // Those that are heard throughout may be few enough to be a group by themselves.
+        let victims = case.victims();
+        let is_of_victims = |event: &Event| match event {
+            Event::Group(GroupEvent {
+                kind,
+                change: GroupChange::Started { vehicles, .. },
+                ..
+            }) => {
+                let back = vehicles.iter().filter(|it| victims[it[1..].parse::<usize>().unwrap()]);
+                *kind != Kind::Crowd && 2 * back.count() > vehicles.len()
+            }
+            _ => false,
+        };
+        let has_one =
+            |slices: &[SliceEvents]| slices.iter().flat_map(|it| &it.events).any(is_of_victims);
+        if has_one(&case.events()) {
+            return Err(format!("{case:?}"));
+        }
+        Ok(has_one(&case.events_without_cuts()))
     });
 }
 

@@ -222,11 +222,14 @@ fn held_back(news: &[New], olds: &[Old], cuts: &Cuts, out: &mut Reducer) -> Vec<
     let settings = &out.settings.clone();
     let small_olds = olds.iter().filter(|old| old.banner.kind != Kind::Crowd);
     let heirs = HashSet::from_iter(small_olds.filter_map(|old| old.bequest()?.new));
+    let all_heirs = HashSet::from_iter(olds.iter().filter_map(|old| old.bequest()?.new));
     // The members of each set that a cut may hold back.
     let mut sets = vec![None; news.len()];
     for (index, new) in news.iter().enumerate() {
         let size = new.overlaps.iter().map(|overlap| overlap.size).sum();
-        if heirs.contains(&index) || !settings.warning_sizes().contains(&size) {
+        // A small heir would turn a crowd into a convoy. A large one only carries it on.
+        let exempt = if settings.warning_sizes().contains(&size) { &heirs } else { &all_heirs };
+        if exempt.contains(&index) {
             continue;
         }
         let members = new.overlaps.iter().flat_map(|overlap| overlap.members);

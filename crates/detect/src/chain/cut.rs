@@ -1,7 +1,7 @@
 //! Holding back the pieces into which silence has cut a group.
 //!
 //! A vehicle without a segment links nobody, so a crowd falls apart when some of its trackers stop. A
-//! *cut* records who was in such a group, and where. Its members are each other's *fellows*. A small set of
+//! *cut* records who was in such a group, and where. Its members are each other's *fellows*. A set of
 //! fellows is no group of its own until the others show that it has left them.
 //!
 //! Each member's shard keeps its [`Share`] in a cut. A reducer that meets such a set asks for the cut, and
@@ -14,11 +14,14 @@ use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::places::Places;
 use super::{Candidate, NO_LABELS, SAME_LABELS, is_under_way, quiet};
 use crate::cells::Label;
 
 /// A group is thinned if one in so many of its members falls silent in one slice.
 const THINNED_BY_ONE_IN: usize = 20;
+/// A crowd is cut once a period for so few, even if they stand. In a jam, trips end at about half that rate.
+const FADING_BY_ONE_IN: usize = 50;
 /// A set is in doubt if one in so many of its former neighbours is missing.
 const DOUBTED_BY_ONE_IN: usize = 4;
 /// How many of the fellows that were nearest to a set, and are heard, are asked where it is.
@@ -95,6 +98,8 @@ pub struct Fellow<'a> {
     /// Its labels in slices `n-D+1` and `n`.
     pub first_cluster: Label,
     pub cluster: Label,
+    /// Whether it is the smallest member of a crowd of slice `n-1`.
+    pub heads_a_crowd: bool,
 }
 
 /// The fellows that a reducer has been sent.
@@ -154,9 +159,11 @@ pub fn is_thinned(settings: &Settings, (kind, size): (Kind, u32), unheard: &[&Ca
         Kind::Stationary => false,
     };
     // A dead spot takes a few in each slice. One cut in a period will do for them all.
-    let is_news = |it: &&Candidate| is_under_way(settings, it.moving) && !it.was_cut_in_this_period;
+    let news = unheard.iter().filter(|it| !it.was_cut_in_this_period);
+    let has_lost_a_driver = news.clone().any(|it| is_under_way(settings, it.moving));
+    let is_fading = kind == Kind::Crowd && FADING_BY_ONE_IN * news.count() >= size as usize;
     can_have_pieces
-        && (THINNED_BY_ONE_IN * unheard.len() >= size as usize || unheard.iter().any(is_news))
+        && (THINNED_BY_ONE_IN * unheard.len() >= size as usize || has_lost_a_driver || is_fading)
 }
 
 /// What a block needs in the second round, if its sets are to be judged.
@@ -169,11 +176,11 @@ pub struct Needs {
 }
 
 impl Needs {
-    /// `members` are sorted by label. Unless they are `whole`, some quiet ones have nobody to stand for them.
+    /// `members` are sorted by both labels. Unless they are `whole`, some quiet ones have nobody to stand for them.
     pub fn of(settings: &Settings, members: &[Candidate], is_whole: bool) -> Self {
         let mut needs = Self::default();
         let mut sets = 0;
-        let mut has_small_set = false;
+        let mut has_judged_set = false;
         for set in members.chunk_by(|a, b| a.label == b.label) {
             let size: usize = set.iter().map(|it| 1 + it.followers as usize).sum();
             let may_be_larger = !is_whole && set[0].label == SAME_LABELS;
@@ -181,8 +188,8 @@ impl Needs {
                 continue;
             }
             sets += 1;
-            if size <= *settings.warning_sizes().end() {
-                has_small_set = true;
+            if size <= *settings.warning_sizes().end() || !is_surely_an_heir(set) {
+                has_judged_set = true;
                 needs.names.extend(set.iter().flat_map(Candidate::cut_names));
             }
         }
@@ -196,7 +203,7 @@ impl Needs {
             let own = &unheard[unheard.partition_point(|it| it.old_label < bearer.old_label)..];
             let own = &own[..own.partition_point(|it| it.old_label == bearer.old_label)];
             // The only set that is left of a small group carries it on.
-            let has_piece = has_small_set && (sets > 1 || kind == Kind::Crowd);
+            let has_piece = has_judged_set && (sets > 1 || kind == Kind::Crowd);
             !own.is_empty() && (has_piece || !is_whole || is_thinned(settings, (kind, size), own))
         });
         needs
@@ -205,6 +212,14 @@ impl Needs {
     pub fn are_none(&self) -> bool {
         self.names.is_empty() && !self.may_be_cut
     }
+}
+
+/// Whether a set has the bearer of an old group, and most of that group.
+fn is_surely_an_heir(set: &[Candidate]) -> bool {
+    set.chunk_by(|a, b| a.old_label == b.old_label).any(|overlap| {
+        let size: u32 = overlap.iter().map(|it| 1 + it.followers).sum();
+        overlap.iter().filter_map(Candidate::old_group).any(|(_, old_size)| 2 * size > old_size)
+    })
 }
 
 /// Whether the cut that was made of these `fellows` in a slice holds a set back.
@@ -216,12 +231,18 @@ pub fn holds(settings: &Settings, slice: Slice, fellows: &[Fellow], set: &HashSe
     // Fellows that are heard again belong to no set for a whole duration, but they do share its cluster.
     let (company, others): (Vec<&Fellow>, Vec<&Fellow>) =
         fellows.iter().partition(|it| it.cluster == own[0].cluster);
-    let others_heard = others.iter().filter(|it| it.place.is_some()).count();
-    let is_with_the_rest =
-        company.len() >= set.len() + settings.group_size as usize && company.len() > others_heard;
-    if (company.len() > settings.crowd_above as usize || is_with_the_rest)
-        && company.iter().any(|it| it.then.unheard_in.is_some())
-    {
+    let is_still_in_the_group = if settings.warning_sizes().contains(&set.len()) {
+        let others_heard = others.iter().filter(|it| it.place.is_some()).count();
+        company.len() > settings.crowd_above as usize
+            || company.len() >= set.len() + settings.group_size as usize
+                && company.len() > others_heard
+    } else if rival(settings, fellows.iter(), set) {
+        rival(settings, company.iter().copied(), set)
+    } else {
+        // A large set is held back only so that one crowd is not reported as two.
+        return false;
+    };
+    if is_still_in_the_group && company.iter().any(|it| it.then.unheard_in.is_some()) {
         return true;
     }
     let nearest = nearest_then(settings, &company, &others);
@@ -241,8 +262,17 @@ pub fn holds(settings: &Settings, slice: Slice, fellows: &[Fellow], set: &HashSe
     !has_set_off(settings, &own) && (is_sample || was_accompanied)
 }
 
-fn distance_m(from: impl Iterator<Item = Point>, to: Point) -> f64 {
-    from.map(|it| it.distance_m2(to)).fold(f64::INFINITY, f64::min).sqrt()
+/// Whether those of some fellows that are outside a set may be reported as a crowd.
+fn rival<'a>(
+    settings: &Settings,
+    fellows: impl Iterator<Item = &'a Fellow<'a>>,
+    set: &HashSet<&[u8]>,
+) -> bool {
+    let mut heard = 0;
+    fellows.filter(|it| !set.contains(it.vehicle)).any(|fellow| {
+        heard += u32::from(fellow.place.is_some());
+        fellow.heads_a_crowd || heard > settings.crowd_above
+    })
 }
 
 /// Each of the `others` that may be a former neighbour or a witness of a `company`, with its former
@@ -263,9 +293,10 @@ fn nearest_then<'a>(
         // Distances are those of a flat map, so the triangle inequality needs some room.
         reach_m = 1.5 * (*last_witness_m + extent_m + settings.radius_m);
     }
+    let places = Places::new(company.iter().map(|it| it.then.place));
     let mut nearest = Vec::new();
     for &other in others.iter().filter(|it| from_pivot_m(it) <= reach_m) {
-        nearest.push((distance_m(company.iter().map(|it| it.then.place), other.then.place), other));
+        nearest.push((places.distance_m(other.then.place), other));
     }
     nearest.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.vehicle.cmp(b.1.vehicle)));
     nearest
@@ -303,9 +334,9 @@ fn has_left(
     others: &[&Fellow],
 ) -> bool {
     let radius_m = settings.radius_m;
+    let places = Places::new(company.iter().filter_map(|it| it.place));
     let is_within = |fellow: &Fellow, limit_m: f64| {
-        let places = company.iter().filter_map(|it| it.place);
-        fellow.place.is_some_and(|place| distance_m(places, place) <= limit_m)
+        fellow.place.is_some_and(|place| places.distance_m(place) <= limit_m)
     };
     let mut staying = Vec::new();
     for &(then_m, witness) in witnesses {

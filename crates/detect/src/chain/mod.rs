@@ -19,6 +19,7 @@ mod block;
 mod confirm;
 mod cut;
 mod forming;
+mod places;
 mod quiet;
 mod sieve;
 mod wanted;

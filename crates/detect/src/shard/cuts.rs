@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use convoy_core::{Segment, Slice, Vehicle};
+use convoy_core::{Kind, Segment, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use super::fleet::Slot;
@@ -152,6 +152,10 @@ impl Shard {
             moving: self.history.moving(&self.history.pasts[slot], reserve.marks[slot]),
             first_cluster: self.history.pasts[slot].anchor.label(),
             cluster: reserve.marks[slot].label(),
+            heads_a_crowd: self
+                .banners
+                .get(&(slot as Slot))
+                .is_some_and(|it| it.kind == Kind::Crowd),
         }
     }
 }
