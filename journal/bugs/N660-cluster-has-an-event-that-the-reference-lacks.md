@@ -1,6 +1,6 @@
 # N660: a cluster published an event that the reference lacks
 
-State: open. The cause is unknown, and it has not been reproduced.
+State: fixed. See [reducers-and-the-reference](../reducers-and-the-reference.md). The guesses below were wrong, but for the rule for groups.
 
 **Found by** the fault scenario `clock-hour-slow` (seed 1), on `91c5934a`, in one of its three runs at cluster version 5. The machine was not overloaded. No other scenario has shown it.
 
