@@ -4,12 +4,16 @@
 //! flags (1), lat (4) and lon (4), and speed (2), heading (2) and alarms (8)
 //! where the flags say so. A poor accuracy takes the place of the alarms.
 
-use crate::{Alarms, Fix, Invalid, Millis, Point, check_vehicle};
+use crate::{Alarms, Fix, Invalid, Millis, Point, VEHICLE_BYTES_MAX, check_vehicle};
 
 const HAS_SPEED: u8 = 1;
 const HAS_HEADING: u8 = 2;
 const HAS_ALARMS: u8 = 4;
 const FIXED_BYTES: usize = 15;
+const FIX_BYTES_MAX: usize = FIXED_BYTES + 12;
+const ROW_BYTES_MAX: usize = 1 + VEHICLE_BYTES_MAX + FIX_BYTES_MAX;
+/// Nearly every ID fits, a tenant's UUID too.
+const USUAL_VEHICLE_BYTES: usize = 64;
 /// Nearly every row fits. To copy so much and cut it back is cheaper than a copy of any length.
 const USUAL_ROW_BYTES: usize = 48;
 
@@ -136,27 +140,58 @@ impl FixBatch {
 
     #[inline(always)]
     fn write_row(&mut self, vehicle: &[u8], fix: &Fix) {
-        let mut fixed = [0; FIXED_BYTES];
-        fixed[..8].copy_from_slice(&fix.time_ms.to_le_bytes());
-        fixed[6] =
-            fix.speed_cms.map_or(0, |_| HAS_SPEED) | fix.heading_cdeg.map_or(0, |_| HAS_HEADING);
-        fixed[6] |= if fix.alarms.bits() == 0 { 0 } else { HAS_ALARMS };
-        fixed[7..11].copy_from_slice(&fix.point.lat_e7.to_le_bytes());
-        fixed[11..].copy_from_slice(&fix.point.lon_e7.to_le_bytes());
         self.bytes.push(vehicle.len() as u8);
         match vehicle.len() {
             8..=24 => extend_by_words(&mut self.bytes, vehicle),
             _ => self.bytes.extend_from_slice(vehicle),
         }
-        self.bytes.extend_from_slice(&fixed);
-        for extra in [fix.speed_cms, fix.heading_cdeg].into_iter().flatten() {
-            self.bytes.extend_from_slice(&extra.to_le_bytes());
-        }
-        if fix.alarms.bits() != 0 {
-            self.bytes.extend_from_slice(&fix.alarms.bits().to_le_bytes());
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&[0; FIX_BYTES_MAX]);
+        let length = write_fix(fix, self.bytes.last_chunk_mut().expect("it was just added"));
+        self.bytes.truncate(start + length);
+        self.note_extras(fix);
+        self.count(1, (fix.time_ms, fix.time_ms));
+    }
+
+    /// Adds fixes up to the first that [`Self::push`] would refuse, and gives their count. Each comes with
+    /// a text that starts with its ID, and the ID's length. The ID is checked and copied with what follows
+    /// it there, which takes no branch on that length.
+    #[inline(always)]
+    pub fn extend_from_texts<'a>(
+        &mut self,
+        rows: impl ExactSizeIterator<Item = (&'a [u8], usize, &'a Fix)>,
+    ) -> usize {
+        let (mut end, room_bytes) =
+            (self.bytes.len(), rows.len() * USUAL_ROW_BYTES + ROW_BYTES_MAX);
+        let (mut count, mut first_ms, mut last_ms) = (0, Millis::MAX, Millis::MIN);
+        for (text, id_bytes, fix) in rows {
+            if self.bytes.len() < end + ROW_BYTES_MAX {
+                self.bytes.resize(end + room_bytes, 0);
+            }
+            let row = &mut self.bytes[end..end + ROW_BYTES_MAX];
+            if let Some(usual) = text.first_chunk::<USUAL_VEHICLE_BYTES>()
+                && (1..=USUAL_VEHICLE_BYTES).contains(&id_bytes)
+                && usual.is_ascii()
+            {
+                row[1..][..USUAL_VEHICLE_BYTES].copy_from_slice(usual);
+            } else if !copy_unusual_vehicle(&text[..id_bytes], &mut row[1..]) {
+                break;
+            }
+            if fix.check().is_err() {
+                break;
+            }
+            row[0] = id_bytes as u8;
+            let behind = row[1 + id_bytes..].first_chunk_mut().expect("no row is longer");
+            end += 1 + id_bytes + write_fix(fix, behind);
+            (count, first_ms, last_ms) =
+                (count + 1, first_ms.min(fix.time_ms), last_ms.max(fix.time_ms));
             self.note_extras(fix);
         }
-        self.count(1, (fix.time_ms, fix.time_ms));
+        self.bytes.truncate(end);
+        if count > 0 {
+            self.count(count, (first_ms, last_ms));
+        }
+        count
     }
 
     pub fn append(&mut self, other: &Self) {
@@ -256,6 +291,32 @@ impl FixBatch {
         *rest = tail;
         Some((vehicle, fix))
     }
+}
+
+/// Writes what follows a row's ID, and gives its length.
+#[inline(always)]
+fn write_fix(fix: &Fix, to: &mut [u8; FIX_BYTES_MAX]) -> usize {
+    to[..8].copy_from_slice(&fix.time_ms.to_le_bytes());
+    to[7..11].copy_from_slice(&fix.point.lat_e7.to_le_bytes());
+    to[11..15].copy_from_slice(&fix.point.lon_e7.to_le_bytes());
+    let (mut flags, mut length) = (0, FIXED_BYTES);
+    for (flag, extra) in [(HAS_SPEED, fix.speed_cms), (HAS_HEADING, fix.heading_cdeg)] {
+        if let Some(value) = extra {
+            to[length..][..2].copy_from_slice(&value.to_le_bytes());
+            (flags, length) = (flags | flag, length + 2);
+        }
+    }
+    if fix.alarms.bits() != 0 {
+        to[length..][..8].copy_from_slice(&fix.alarms.bits().to_le_bytes());
+        (flags, length) = (flags | HAS_ALARMS, length + 8);
+    }
+    to[6] = flags;
+    length
+}
+
+#[cold]
+fn copy_unusual_vehicle(vehicle: &[u8], to: &mut [u8]) -> bool {
+    check_vehicle(vehicle).map(|()| to[..vehicle.len()].copy_from_slice(vehicle)).is_ok()
 }
 
 /// Appends 8 to 24 bytes as three words that may overlap, which takes no branch on their number.

@@ -1,4 +1,4 @@
-//! Times the reading of request bodies, as different programs write them: `bodies_bench [SEED]`.
+//! Times the reading of request bodies, as different programs write them: `bodies_bench [SEED [FEED]]`.
 //!
 //! Each figure is the best of several passes over 100 bodies of 5,000 rows, which no cache holds.
 
@@ -117,7 +117,11 @@ fn main() {
     let seed = std::env::args().nth(1).map_or(0, |it| it.parse().expect("a seed is a number"));
     let mut random = StdRng::seed_from_u64(seed);
     let rows = Vec::from_iter((0..BODIES * ROWS).map(|_| Row::random(&mut random)));
+    let only = std::env::args().nth(2);
     for (name, format, header, write) in FEEDS {
+        if only.as_ref().is_some_and(|it| it != name) {
+            continue;
+        }
         let bodies = Vec::from_iter(rows.chunks(ROWS).map(|rows| {
             let lines = Vec::from_iter(rows.iter().map(write));
             match format {

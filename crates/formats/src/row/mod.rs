@@ -242,11 +242,7 @@ impl<'a> Fields<'a> {
         if unit == SpeedUnit::Mps {
             return self.number(Field::Speed, 2)?.try_into().ok();
         }
-        const PER_CMS: i128 = 1_000_000 * 36_000;
-        let millionths = self.number(Field::Speed, 6).filter(|&speed| speed >= 0);
-        let cms =
-            |speed| (i128::from(speed) * i128::from(unit.mm_per_hour()) + PER_CMS / 2) / PER_CMS;
-        cms(millionths?).try_into().ok()
+        speed_cms(self.number(Field::Speed, 6)?, unit)
     }
 }
 
@@ -254,9 +250,7 @@ impl<'a> Fields<'a> {
 #[inline(always)]
 pub(crate) fn is_nothing(text: &[u8]) -> bool {
     const WORDS: [&[u8]; 8] = [b"-", b"na", b"n/a", b"#n/a", b"nan", b"null", b"none", b"\\n"];
-    text.last().is_none_or(|last| {
-        !last.is_ascii_digit() && WORDS.iter().any(|word| text.eq_ignore_ascii_case(word))
-    })
+    text.is_empty() || (text.len() <= 4 && WORDS.iter().any(|word| text.eq_ignore_ascii_case(word)))
 }
 
 pub(crate) fn alarms(text: &[u8]) -> Alarms {
@@ -333,6 +327,14 @@ pub(crate) fn is_rounded_id(id: &[u8]) -> bool {
         && decimal::parse(id, 0).is_some_and(|number| number >= 100_000_000_000)
 }
 
+/// From millionths of a unit.
+#[inline]
+pub(crate) fn speed_cms(millionths: i64, unit: SpeedUnit) -> Option<u16> {
+    const PER_CMS: u64 = 1_000_000 * 36_000;
+    let scaled = millionths.checked_mul(unit.mm_per_hour())?;
+    ((u64::try_from(scaled).ok()? + PER_CMS / 2) / PER_CMS).try_into().ok()
+}
+
 /// 360 degrees is north; a heading outside 0 to 360 means "unknown".
 pub(crate) fn heading_cdeg(value: i64) -> Option<u16> {
     (0..=36_000).contains(&value).then_some((value % 36_000) as u16)
@@ -340,7 +342,7 @@ pub(crate) fn heading_cdeg(value: i64) -> Option<u16> {
 
 /// The options for one time, whose name may say that it is in UTC.
 #[inline]
-fn zoned(options: &ReadOptions, is_utc: bool) -> Cow<'_, ReadOptions> {
+pub(crate) fn zoned(options: &ReadOptions, is_utc: bool) -> Cow<'_, ReadOptions> {
     match is_utc {
         true => Cow::Owned(ReadOptions { time_zone: Some(TimeZone::UTC), ..options.clone() }),
         false => Cow::Borrowed(options),
@@ -379,6 +381,18 @@ pub(crate) struct Rows {
 }
 
 impl Rows {
+    /// Makes room for the fixes of a text, going by how many rows end in its first part.
+    pub fn reserve(&mut self, text: &[u8], row_end: u8) {
+        const SAMPLE_BYTES: usize = 4 << 10;
+        /// What a fix with a UUID, a speed and a heading takes in a batch.
+        const FIX_BYTES: usize = 56;
+        let sample = &text[..text.len().min(SAMPLE_BYTES)];
+        let row_bytes = sample.len() / memchr::memchr_iter(row_end, sample).count().max(1);
+        let rows = text.len() / (row_bytes * 15 / 16).max(16);
+        self.batch.received_ms.reserve_exact(rows);
+        self.batch.fixes.reserve(text.len().min(rows * FIX_BYTES));
+    }
+
     /// A column of rounded times refuses every row, however exact the numbers beside it are.
     pub fn has_no_rounded_column(&self) -> bool {
         !self.batch.fixes.is_empty()

@@ -373,7 +373,9 @@ pub(crate) struct Mapping {
     pub speed_unit: SpeedUnit,
     pub accuracy_unit: LengthUnit,
     pub in_utc: InUtc,
-    /// Whether each value stands alone, in its usual unit, as the fast paths need.
+    /// Whether no value needs another column to be understood, and an accuracy is in metres.
+    pub stands_alone: bool,
+    /// Whether times and speeds are in their usual units too, and times in one zone.
     pub is_plain: bool,
 }
 
@@ -440,13 +442,17 @@ impl Mapping {
         let has_two_zones = (in_utc.time || in_utc.received)
             && options.time_zone.as_ref().is_some_and(|it| *it != TimeZone::UTC);
         let accuracy_unit = columns[Field::Accuracy as usize].map(unit_of).unwrap_or_default();
-        let is_plain = speed_unit == SpeedUnit::Mps
-            && accuracy_unit == LengthUnit::default()
-            && !has_two_zones
-            && options.time_format.is_none()
+        let has_dated_format =
+            options.time_format.is_some() && columns[Field::Date as usize].is_some();
+        let stands_alone = accuracy_unit == LengthUnit::default()
+            && !has_dated_format
             && marks.is_empty()
             && qualifiers.all(|field| columns[field as usize].is_none());
-        Self { columns, rivals, marks, speed_unit, accuracy_unit, in_utc, is_plain }
+        let is_plain = stands_alone
+            && !has_two_zones
+            && speed_unit == SpeedUnit::Mps
+            && options.time_format.is_none();
+        Self { columns, rivals, marks, speed_unit, accuracy_unit, in_utc, stands_alone, is_plain }
     }
 
     #[inline]

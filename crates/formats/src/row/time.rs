@@ -209,21 +209,6 @@ pub(crate) fn parse_usual(text: &[u8], options: &ReadOptions) -> Result<Millis, 
     in_range(time_ms)
 }
 
-/// The fast path: takes Unix seconds or milliseconds of at least 8 digits off the front of `text`.
-#[inline(always)]
-pub(crate) fn take_unix(text: &mut &[u8]) -> Option<Millis> {
-    // A smaller number is padded with zeros, and may be a count of days.
-    let (high @ 100_000.., 8) = decimal::take_digits(text)? else { return None };
-    // Twelve digits may be a date.
-    let (low, count @ (0..=3 | 5..=7)) = decimal::take_digits(text)? else { return None };
-    match high * decimal::POWERS[count] + low {
-        RUN_TOGETHER_FROM.. => None,
-        time_ms @ MILLISECONDS_FROM.. => in_range(time_ms).ok(),
-        seconds => Some(seconds * 1000 + decimal::take_fraction::<3>(text)?)
-            .filter(|&time_ms| time_ms < MILLISECONDS_FROM * 1000),
-    }
-}
-
 #[inline]
 pub(crate) fn in_range(time_ms: Millis) -> Result<Millis, TimeFault> {
     (0..TIME_END_MS).contains(&time_ms).then_some(time_ms).ok_or(TimeFault::OutOfRange)

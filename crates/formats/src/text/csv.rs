@@ -3,11 +3,12 @@
 use std::borrow::Cow;
 
 use convoy_core::{Alarms, Millis, VEHICLE_BYTES_MAX};
+use fearless_simd::Level;
 
 use super::later_header::{Header, Line};
-use super::plain::PlainRows;
+use super::plain::{PlainRows, Syntax, Template};
 use super::record::{self, Record};
-use super::{ROW_BYTES_MAX, after_marks, split_line, whole_lines};
+use super::{ROW_BYTES_MAX, split_line, whole_lines};
 use crate::refusal::{Cause, Fault};
 use crate::row::time::SURE_FROM_MS;
 use crate::row::time::is_beyond_a_day;
@@ -15,8 +16,6 @@ use crate::row::{Field, Fields, Mapping, Rows, decimal, is_nothing, is_rounded_i
 use crate::{Error, ReadOptions, Result};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
-/// What a fix with a VIN for its ID takes in a batch.
-const USUAL_FIX_BYTES: usize = 33;
 /// How many lines of titles and notes may stand above the header.
 pub(crate) const TITLE_LINES_MAX: usize = 50;
 
@@ -262,31 +261,25 @@ impl Layout {
         options: &ReadOptions,
         refused_max: usize,
     ) -> Rows {
-        self.parse_with(true, rows, text, options, refused_max)
+        self.parse_with(Some(Level::new()), rows, text, options, refused_max)
     }
 
+    /// Without a `level` of vector instructions, it does not take the fast path.
     pub(super) fn parse_with(
         &self,
-        has_fast_path: bool,
+        level: Option<Level>,
         mut rows: Rows,
         mut text: &[u8],
         options: &ReadOptions,
         refused_max: usize,
     ) -> Rows {
-        let plain = PlainRows::new(&self.mapping, self.names.len(), self.delimiter);
-        let plain = plain.as_ref().filter(|_| has_fast_path);
-        let mut record = Record::new();
-        let line_ends = memchr::memchr_iter(b'\n', text).count();
-        rows.batch.received_ms.reserve_exact(line_ends.min(text.len() / 8));
-        rows.batch.fixes.reserve(text.len().min(line_ends * USUAL_FIX_BYTES));
+        let mut plain = PlainRows::new(level, Syntax::Csv { delimiter: self.delimiter }, options);
+        let (mut record, mut taken) = (Record::new(), 0);
+        rows.reserve(text, b'\n');
         while !text.is_empty() && !rows.is_hopeless(refused_max) {
-            if let Some(plain) = plain
-                && let Some((vehicle, fix, received_ms, rest)) =
-                    plain.read(after_marks(text), options)
-                && rows.batch.push(vehicle, &fix, received_ms).is_ok()
-            {
-                (text, rows.place) = (rest, rows.place + 1);
-                continue;
+            plain.take(&mut text, &mut rows);
+            if text.is_empty() {
+                break;
             }
             let start = text;
             let well_formed =
@@ -304,10 +297,18 @@ impl Layout {
             }
             if well_formed {
                 rows.quoted_lines += length.saturating_sub(1) as u64;
-                let refused = rows.refused.len();
+                let (refused, fixes) = (rows.refused.len(), rows.batch.fixes.len());
                 self.add(&record, source.trim_ascii_end(), options, &mut rows);
                 if rows.refused.len() > refused {
                     self.check_for_header(&record, source.trim_ascii_end(), options, &mut rows);
+                } else if rows.batch.fixes.len() > fixes && length == 1 {
+                    taken += 1;
+                    let learn = || {
+                        Template::of_csv(&self.mapping, self.names.len(), self.delimiter, source)
+                    };
+                    if let Some(template) = plain.wants_model(taken, text).then(learn).flatten() {
+                        plain.learn(template, &mut rows.keys);
+                    }
                 }
             } else if record.len() == record::COLUMNS_MAX {
                 rows.refuse(Cause::LongRow.at(source));

@@ -9,11 +9,12 @@
 use std::borrow::Cow;
 use std::fmt;
 
+use fearless_simd::Level;
 use serde::de::{Deserialize, Deserializer, IgnoredAny, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::nested;
-use super::plain_json::PlainObjects;
+use super::plain::{PlainRows, Syntax, Template};
 use super::unread::alarms_in;
 use super::{ROW_BYTES_MAX, after_marks, split_line};
 use crate::ReadOptions;
@@ -112,7 +113,6 @@ pub(crate) fn check_id(raw: &RawValue) -> Result<(), Fault> {
 struct Shape<'a> {
     keys: Vec<Cow<'a, str>>,
     mapping: Mapping,
-    plain: Option<PlainObjects>,
     /// Why no row with these keys can be read.
     fault: Option<Fault>,
     /// How many rows it has read, or refused for their values.
@@ -133,22 +133,36 @@ pub(crate) fn parse(
     (options, with_received): (&ReadOptions, bool),
     refused_max: usize,
 ) -> Rows {
-    parse_with(true, framing, text, (options, with_received), refused_max)
+    parse_with(Some(Level::new()), framing, text, (options, with_received), refused_max)
 }
 
-pub(super) fn parse_with(
-    has_fast_path: bool,
+/// Without a `level` of vector instructions, it does not take the fast path.
+pub(super) fn parse_with<'a>(
+    level: Option<Level>,
     framing: Framing,
-    text: &[u8],
-    (options, with_received): (&ReadOptions, bool),
+    mut text: &'a [u8],
+    (options, with_received): (&'a ReadOptions, bool),
     refused_max: usize,
 ) -> Rows {
     let mut parser = Parser::new(options, with_received);
-    parser.tries *= usize::from(has_fast_path);
-    match framing {
-        Framing::Lines => parser.lines(text, refused_max),
-        Framing::Elements => parser.elements(text, refused_max),
+    let (syntax, row_end) = match framing {
+        Framing::Lines => (Syntax::JsonLines, b'\n'),
+        Framing::Elements => (Syntax::JsonElements, b'}'),
+    };
+    let mut plain = PlainRows::new(level, syntax, options);
+    parser.rows.reserve(text, row_end);
+    while !text.is_empty() && !parser.rows.is_hopeless(refused_max) {
+        plain.take(&mut text, &mut parser.rows);
+        let row = text;
+        if !text.is_empty()
+            && parser.take(framing, &mut text)
+            && plain.wants_model(parser.shapes[0].rows, text)
+            && let Some(template) = parser.template(syntax, &row[..row.len() - text.len()])
+        {
+            plain.learn(template, &mut parser.rows.keys);
+        }
     }
+    plain.finish(&mut parser.rows.keys);
     parser.keep_shapes(0);
     parser.rows
 }
@@ -179,14 +193,11 @@ struct Parser<'a> {
     object: Object<'a>,
     /// The latest few sets of keys: optional fields come and go from row to row.
     shapes: Vec<Shape<'a>>,
-    /// How many of them the fast path tries on a row.
-    tries: usize,
     rows: Rows,
 }
 
 impl<'a> Parser<'a> {
     const SHAPES_MAX: usize = 16;
-    const TRIES_MAX: usize = 4;
 
     fn new(options: &'a ReadOptions, with_received: bool) -> Self {
         Self {
@@ -194,7 +205,6 @@ impl<'a> Parser<'a> {
             with_received,
             object: Object::default(),
             shapes: vec![],
-            tries: Self::TRIES_MAX,
             rows: Rows::default(),
         }
     }
@@ -208,53 +218,34 @@ impl<'a> Parser<'a> {
         }
     }
 
-    fn lines(&mut self, mut text: &'a [u8], refused_max: usize) {
-        while !text.is_empty() && !self.rows.is_hopeless(refused_max) {
-            if self.add_plain(&mut text, |byte| matches!(byte, b' ' | b'\t'), &[b"\n", b"\r\n"]) {
-                continue;
+    /// Takes the first row, and says whether it gave a fix.
+    fn take(&mut self, framing: Framing, text: &mut &'a [u8]) -> bool {
+        let fixes_before = self.rows.batch.fixes.len();
+        match framing {
+            Framing::Lines => {
+                let line;
+                (line, *text) = split_line(text);
+                self.add(after_marks(line), refuse_line);
             }
-            let line;
-            (line, text) = split_line(text);
-            self.add(after_marks(line), refuse_line);
+            Framing::Elements => {
+                let end = element_end(text).unwrap_or(text.len());
+                self.add(&text[..end], refuse_element);
+                *text = text.get(end + 1..).unwrap_or_default();
+            }
         }
+        self.rows.batch.fixes.len() > fixes_before
     }
 
-    fn elements(&mut self, mut text: &'a [u8], refused_max: usize) {
-        while !text.is_empty() && !self.rows.is_hopeless(refused_max) {
-            if self.add_plain(
-                &mut text,
-                |byte| matches!(byte, b' ' | b'\t' | b'\n' | b'\r'),
-                &[b","],
-            ) {
-                continue;
-            }
-            let end = element_end(text).unwrap_or(text.len());
-            self.add(&text[..end], refuse_element);
-            text = text.get(end + 1..).unwrap_or_default();
+    /// For rows like the last one, which is given with its end.
+    fn template(&self, syntax: Syntax, row: &[u8]) -> Option<Template> {
+        if self.options.vehicle.is_some() {
+            return None;
         }
-    }
-
-    /// Takes the first row and one of `ends` after it, if the fast path can.
-    #[inline(always)]
-    fn add_plain(
-        &mut self,
-        text: &mut &'a [u8],
-        is_space: impl Fn(u8) -> bool + Copy,
-        ends: &[&[u8]],
-    ) -> bool {
-        for at in 0..self.shapes.len().min(self.tries) {
-            if let Some(plain) = &self.shapes[at].plain
-                && let Some((vehicle, fix, received_ms, rest)) =
-                    plain.read(text, is_space, self.options)
-                && let Some(rest) = ends.iter().find_map(|&end| rest.strip_prefix(end))
-                && self.rows.batch.push(vehicle, &fix, received_ms).is_ok()
-            {
-                (*text, self.rows.place) = (rest, self.rows.place + 1);
-                self.shapes[at].rows += 1;
-                return true;
-            }
-        }
-        false
+        let Shape { keys, mapping, .. } = &self.shapes[0];
+        let columns = Vec::from_iter(self.object.values.iter().map(|it| it.get().as_bytes()));
+        let mut template = Template::of_json(mapping, &columns, syntax, row)?;
+        template.chosen = self.with_received.then(|| mapping.chosen(keys));
+        Some(template)
     }
 
     /// `refuse_unparsed` is for text that is not one object, and so may hold any number of rows.
@@ -284,9 +275,7 @@ impl<'a> Parser<'a> {
             let keys = self.object.keys.clone();
             let mapping = Mapping::new(&keys, self.options, self.with_received);
             let fault = mapping.fault_of_row(&keys, self.options, self.with_received);
-            let plain = PlainObjects::new(&keys, &mapping, self.options)
-                .filter(|_| fault.is_none() && keys.len() == own_keys);
-            self.shapes.insert(0, Shape { keys, mapping, plain, fault, rows: 0 });
+            self.shapes.insert(0, Shape { keys, mapping, fault, rows: 0 });
             0
         });
         self.shapes[..=shape].rotate_right(1);
@@ -428,61 +417,4 @@ pub(crate) fn whole_elements(text: &[u8]) -> usize {
         length += end + 1;
     }
     length
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::prelude::*;
-
-    use super::*;
-
-    const ROWS: [&str; 5] = [
-        r#"{"unit_id":1,"ts":1780315200,"lat":1,"lon":2,"valid":true,"gps_valid":1,"satellites":10,"alarm":0}"#,
-        r#"{"vehicle":"a-1","time":1780315200.25,"lat":52.52,"lon":-0.1234567891}"#,
-        r#"{"vehicle":10,"time":1780315200250,"lat":-5,"lon":13.4,"speed":0.5,"heading":null}"#,
-        r#" { "vehicle" : "żuk", "time": "2026-06-01T08:00:00Z", "lat": 0.5, "lon": 100, "x": true } "#,
-        r#"{"n":123456789012,"m":-1.5,"s":"","vehicle":"b","ts":"1780315200","lat":1,"lon":2,"received":1780315201}"#,
-    ];
-
-    /// Rows of which one in three is damaged in a place or two.
-    fn text(random: &mut StdRng, end: &str) -> Vec<u8> {
-        let mut text = Vec::new();
-        for _ in 0..20 {
-            let mut row = ROWS.choose(random).unwrap().as_bytes().to_vec();
-            for _ in 0..random.random_range(0..6_u32).saturating_sub(3) {
-                let at = random.random_range(0..row.len());
-                let byte = b"0019-+.,:eE\"\\{}[] \t\r\n\x0c\xffn".choose(random).copied();
-                row.splice(at..at + random.random_range(0..2), byte.filter(|_| random.random()));
-            }
-            text.extend(row.iter().chain(end.as_bytes()));
-        }
-        text
-    }
-
-    #[test]
-    fn the_fast_path_changes_no_result() {
-        let (options, mut random) = (ReadOptions::default(), StdRng::seed_from_u64(1));
-        for end in ["\n", "\r\n", ",", "\n,\n"].repeat(5_000) {
-            let text = text(&mut random, end);
-            let [fast, general] = [Parser::TRIES_MAX, 0].map(|tries| {
-                let mut parser = Parser { tries, ..Parser::new(&options, true) };
-                let read = if end.contains(',') { Parser::elements } else { Parser::lines };
-                read(&mut parser, &text, usize::MAX);
-                parser.rows.keys = Default::default();
-                format!("{:?}", parser.rows)
-            });
-            assert_eq!(fast, general, "{}", text.escape_ascii());
-        }
-    }
-
-    #[test]
-    fn ordinary_rows_take_the_fast_path() {
-        let options = ReadOptions::default();
-        for row in ROWS {
-            let text = format!("{row}\n{row}\n");
-            let mut parser = Parser::new(&options, true);
-            parser.add(row.as_bytes(), refuse_line);
-            assert!(parser.add_plain(&mut text.as_bytes(), |byte| byte == b' ', &[b"\n"]), "{row}");
-        }
-    }
 }

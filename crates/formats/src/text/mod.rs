@@ -6,7 +6,6 @@ pub(crate) mod json;
 mod later_header;
 mod nested;
 mod plain;
-mod plain_json;
 mod record;
 #[cfg(test)]
 mod tests;

@@ -1,13 +1,15 @@
 //! Holds the fast path to the general readers' results, on random feeds with every kind of dirt.
 
+use fearless_simd::{Level, Simd};
 use rand::prelude::*;
 
 use super::json::Framing;
+use super::plain::{PlainRows, Syntax, Template};
 use super::{csv, json};
-use crate::ReadOptions;
-use crate::row::Rows;
+use crate::row::{Mapping, Rows};
+use crate::{ReadOptions, TimeFormat};
 
-const FEEDS: u64 = 3_000;
+const FEEDS: u64 = 2_000;
 const ROWS_MAX: usize = 150;
 
 const REQUIRED: [&str; 4] = ["vehicle", "time", "lat", "lon"];
@@ -36,7 +38,11 @@ const USUAL_IDS: [&str; 6] = [
     "WDB963####L######a-very-long-name-that-goes-on-and-on-for-more-than-sixty-four-bytes",
     "t?",
 ];
-const USUAL_TIMES: [&str; 9] = [
+const USUAL_TIMES: [&str; 13] = [
+    "4####.?",
+    "17803###########",
+    "1.6.2026 8:##:##",
+    "1 Jun 2026 08:0#:0#.# PM",
     "17803#####",
     "17803#####.###",
     "17803#####.?",
@@ -89,7 +95,7 @@ impl Column {
     fn new(name: &'static str, is_json: bool, random: &mut StdRng) -> Self {
         let patterns: &[_] = match name {
             "vehicle" => &USUAL_IDS,
-            "time" | "received" => &USUAL_TIMES,
+            "time" | "time_utc" | "received" => &USUAL_TIMES,
             "lat" | "lon" => &USUAL_DEGREES,
             "speed" | "speed_kmh" | "heading" | "accuracy" => &["#", "1#.##", "2##.?"],
             "satellites" => &["#", "1#"],
@@ -130,13 +136,18 @@ impl Feed {
         if names.contains(&"speed") {
             names.retain(|it| *it != "speed_kmh");
         }
+        if random.random_ratio(1, 8) {
+            names[1] = "time_utc";
+        }
         if random.random() {
             names.shuffle(&mut random);
         }
         let columns = names.into_iter().map(|it| Column::new(it, is_json, &mut random)).collect();
         let zone = ["UTC", "Europe/Warsaw"].get(random.random_range(0..3));
+        let exponent = *[3, 0, -3, -6].choose(&mut random).unwrap();
         let options = ReadOptions {
             time_zone: zone.map(|it| ReadOptions::parse_zone(it).unwrap()),
+            time_format: random.random_ratio(1, 20).then_some(TimeFormat::Unix { exponent }),
             satellites_min: random.random_ratio(1, 4).then_some(4),
             arrival: crate::Arrival::At(1_792_893_300_000),
             ..ReadOptions::default()
@@ -167,13 +178,27 @@ impl Feed {
     }
 }
 
-/// Fails unless both ways give the same, and gives the count of fixes.
-fn compare(seed: u64, text: &[u8], read: impl Fn(bool) -> Rows) -> usize {
-    let [fast, general] = [true, false].map(read);
-    let [fast_rows, general_rows] = [&fast, &general].map(|it| it.batch.iter());
-    let difference = fast_rows.zip(general_rows).find(|(fast, general)| fast != general);
-    assert_eq!(difference, None, "seed {seed}: {}", text.escape_ascii());
-    assert_eq!(format!("{fast:?}"), format!("{general:?}"), "seed {seed}: {}", text.escape_ascii());
+/// Each that this processor has.
+fn levels() -> Vec<Level> {
+    let best = Level::new();
+    let mut levels = vec![best, Level::baseline()];
+    #[cfg(target_arch = "x86_64")]
+    levels.extend(
+        [best.as_sse4_2().map(Simd::level), best.as_avx2().map(Simd::level)].into_iter().flatten(),
+    );
+    levels
+}
+
+/// Fails unless all ways give the same, and gives the count of fixes.
+fn compare(seed: u64, text: &[u8], read: impl Fn(Option<Level>) -> Rows) -> usize {
+    let general = read(None);
+    let described = format!("{general:?}");
+    for level in levels() {
+        let (fast, text) = (read(Some(level)), text.escape_ascii());
+        let mut pairs = fast.batch.iter().zip(general.batch.iter());
+        assert_eq!(pairs.find(|(fast, general)| fast != general), None, "seed {seed}: {text}");
+        assert_eq!(format!("{fast:?}"), described, "seed {seed}, {level:?}: {text}");
+    }
     general.batch.fixes.len()
 }
 
@@ -184,20 +209,22 @@ fn the_fast_path_changes_nothing_in_csv() {
         let (delimiter, end) = (feed.pick(&[",", ",", ";", "\t", "|"]), feed.pick(&["\n", "\r\n"]));
         let gap = format!("{delimiter}{}", feed.pick(&["", "", "", " "]));
         let header = Vec::from_iter(feed.columns.iter().map(|it| it.name)).join(delimiter);
+        let mark = if delimiter == "," { "." } else { feed.pick(&[".", ","]) };
         let text = feed.text(end, |Feed { random, columns, dirt, .. }| {
             match random.random_ratio(*dirt, 5_000) {
                 true => header.clone(),
-                false => {
-                    Vec::from_iter(columns.iter().map(|it| it.value(*dirt, random))).join(&gap)
-                }
+                false => Vec::from_iter(
+                    columns.iter().map(|it| it.value(*dirt, random).replace('.', mark)),
+                )
+                .join(&gap),
             }
         });
         let layout = csv::Layout::find(header.as_bytes(), &feed.options, true).unwrap();
-        compare(seed, &text, |is_fast| {
-            layout.parse_with(is_fast, Rows::default(), &text, &feed.options, usize::MAX)
+        compare(seed, &text, |level| {
+            layout.parse_with(level, Rows::default(), &text, &feed.options, usize::MAX)
         })
     };
-    assert!((0..FEEDS).map(read).sum::<usize>() > FEEDS as usize * ROWS_MAX / 4);
+    assert!((0..FEEDS).map(read).sum::<usize>() > FEEDS as usize * ROWS_MAX / 5);
 }
 
 #[test]
@@ -207,23 +234,77 @@ fn the_fast_path_changes_nothing_in_json() {
         let end = feed.pick(&["\n", "\r\n", ",", ", ", ",\n  "]);
         let framing = if end.contains(',') { Framing::Elements } else { Framing::Lines };
         let inside = feed.pick(if end.contains(',') { &["", " ", "\n    "] } else { &["", " "] });
-        let (colon, is_sparse) = (feed.pick(&[":", ": "]), feed.random.random_ratio(1, 3));
+        let colon = feed.pick(&[":", ": "]);
+        let [is_sparse, is_nested] = [3, 3].map(|sides| feed.random.random_ratio(1, sides));
         let text = feed.text(end, |Feed { random, columns, dirt, .. }| {
             let mut members = Vec::new();
             for column in columns {
-                if !is_sparse || REQUIRED.contains(&column.name) || random.random() {
+                if !is_sparse || !OPTIONAL.contains(&column.name) || random.random() {
                     let value = column.value(*dirt, random);
-                    members.push(format!("{inside}\"{}\"{colon}{value}", column.name));
+                    let member = format!("{inside}\"{}\"{colon}{value}", column.name);
+                    members.push(match column.name {
+                        "alarm" | "accuracy" | "valid" | "note" if is_nested => {
+                            format!("\"position\":{{{member},\"cells\":[{value},[]]}}")
+                        }
+                        _ => member,
+                    });
                 }
             }
             format!("{{{}{inside}}}", members.join(","))
         });
-        compare(seed, &text, |is_fast| {
+        compare(seed, &text, |level| {
             let mut rows =
-                json::parse_with(is_fast, framing, &text, (&feed.options, true), usize::MAX);
+                json::parse_with(level, framing, &text, (&feed.options, true), usize::MAX);
             rows.keys.sort();
             rows
         })
     };
-    assert!((0..FEEDS).map(read).sum::<usize>() > FEEDS as usize * ROWS_MAX / 4);
+    assert!((0..FEEDS).map(read).sum::<usize>() > FEEDS as usize * ROWS_MAX / 5);
+}
+
+/// Equal results would also come from a fast path that accepts nothing.
+#[test]
+fn ordinary_rows_take_the_fast_path() {
+    let options = ReadOptions::default();
+    let count_taken = |level, syntax, template: Option<Template>, row: &str| {
+        let (mut plain, mut rows) =
+            (PlainRows::new(Some(level), syntax, &options), Rows::default());
+        let text = row.repeat(200);
+        plain.learn(template.unwrap(), &mut rows.keys);
+        plain.take(&mut text.as_bytes(), &mut rows);
+        rows.batch.fixes.len()
+    };
+    let names = ["vehicle", "time", "lat", "lon", "speed_kmh", "valid", "alarm", "note"];
+    let mapping = Mapping::new(&names, &options, false);
+    for values in [
+        [
+            "\"a-1\"",
+            "1780315200.25",
+            "52.52",
+            "-0.12345678912345678",
+            "0.5",
+            "true",
+            "0",
+            "\"a, b\"",
+        ],
+        ["10", "1780315200250", "-5", "\"13.4\"", "\"\"", "1", "\"\"", "123456789012"],
+        ["\"żuk\"", "\"2026-06-01T08:00:00.5+02:00\"", "0.5", "100", "7", "null", "false", "null"],
+    ] {
+        let members = names.iter().zip(values).map(|(name, value)| format!("{name:?}: {value}"));
+        let object = format!("{{{}}}\n", Vec::from_iter(members).join(", "));
+        let line = values.join(",").replace("null", "") + "\r\n";
+        let parsed = json::Object::parse(object.as_bytes()).unwrap();
+        let columns = Vec::from_iter(parsed.members().map(|it| it.1.get().as_bytes()));
+        for level in levels() {
+            let of_csv = Template::of_csv(&mapping, names.len(), b',', line.as_bytes());
+            let of_json =
+                Template::of_json(&mapping, &columns, Syntax::JsonLines, object.as_bytes());
+            // The last rows are too near the end.
+            assert!(
+                count_taken(level, Syntax::Csv { delimiter: b',' }, of_csv, &line) >= 196,
+                "{line}"
+            );
+            assert!(count_taken(level, Syntax::JsonLines, of_json, &object) >= 198, "{object}");
+        }
+    }
 }
