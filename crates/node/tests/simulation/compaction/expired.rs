@@ -131,12 +131,13 @@ fn with_a_node_down_every_new_late_fix_stays_in_the_export_and_no_repeat_enters_
         let (mut saved, mut kept) = (Vec::new(), Vec::new());
         for round in 0..170 {
             if round == 110 {
-                cluster.kill(2);
+                cluster.crash(2);
                 sleep(seconds(10.0)).await;
             }
+            let from_ms = retained_from_ms(&cluster.nodes()[0].status().await.unwrap());
             let (now_ms, mut batch) = (cluster.now_ms(), FixBatch::default());
             saved.push(fix_at(now_ms));
-            let new = fix_at(now_ms - 300_000 - 100_000 * (round % 10));
+            let new = fix_at(from_ms + 40_000 + 60_000 * (round % 10));
             let repeat = saved[(round as usize).saturating_sub(20 + 10 * (round as usize % 10))];
             for number in 0..8 {
                 batch.push(format!("van-{round}-{number}").as_bytes(), &new).unwrap();
