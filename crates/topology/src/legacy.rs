@@ -1,4 +1,4 @@
-//! The topology as releases up to 0.5.0 have stored it. Nothing writes this form.
+//! The topology as releases up to 0.6.1 have stored it. Nothing writes these forms.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,8 +7,11 @@ use serde::de::{Error, SeqAccess, Visitor};
 
 use crate::{Fields, GroupId, Member, NodeId, Placement, STORED_MARK, Topology};
 
-/// Reads a topology in today's form, or in the earlier one. There shard `s` has log `s + 1`, and the
-/// event partitions have the last ones.
+/// Releases 0.6.0 and 0.6.1 began with this, and stored no period for fixes.
+const SECOND_MARK: u64 = u64::MAX;
+
+/// Reads a topology in today's form, or in an earlier one. In that of releases up to 0.5.0, shard `s`
+/// has log `s + 1`, and the event partitions have the last ones.
 pub struct AnyTopology;
 
 impl<'de> Visitor<'de> for AnyTopology {
@@ -22,6 +25,11 @@ impl<'de> Visitor<'de> for AnyTopology {
         let cut_short = || A::Error::custom("the topology is cut short");
         let version = parts.next_element()?.ok_or_else(cut_short)?;
         if version == STORED_MARK {
+            let (Fields(topology), fixes_retention_s) =
+                parts.next_element()?.ok_or_else(cut_short)?;
+            return Ok(Topology { fixes_retention_s, ..topology });
+        }
+        if version == SECOND_MARK {
             return parts.next_element()?.map(|Fields(topology)| topology).ok_or_else(cut_short);
         }
         type Earlier<C, N, G> = (C, BTreeMap<NodeId, N>, Vec<G>, GroupId, u64);
@@ -58,6 +66,14 @@ mod tests {
     use postcard::{from_bytes, to_stdvec};
 
     use super::*;
+
+    #[test]
+    fn the_period_for_fixes_is_stored_and_is_unknown_in_the_second_form() {
+        let old = Topology { retention_s: 60, ..Topology::default() };
+        let new = Topology { fixes_retention_s: Some(600), ..old.clone() };
+        let stored = to_stdvec(&(SECOND_MARK, Fields(new.clone()), &new, "next")).unwrap();
+        assert_eq!(from_bytes(&stored), Ok((old, new, "next")));
+    }
 
     #[test]
     fn an_earlier_topology_keeps_its_logs_numbers_and_a_new_shard_takes_none_of_them() {

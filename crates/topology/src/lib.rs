@@ -81,6 +81,10 @@ pub struct Topology {
     pub copies: usize,
     /// Disjoint sets of nodes. Each log's copies belong within one.
     pub teams: Vec<Vec<NodeId>>,
+    /// How long fixes are kept; 0 for ever. The control log goes by its own state, and this tells one that
+    /// has lost that. `None` until the first change since release 0.6.1. It is stored after the rest.
+    #[serde(skip)]
+    pub fixes_retention_s: Option<u64>,
 }
 
 impl Default for Topology {
@@ -98,12 +102,13 @@ impl Default for Topology {
             partitions_before: BTreeMap::new(),
             copies: USUAL_COPIES,
             teams: Vec::new(),
+            fixes_retention_s: None,
         }
     }
 }
 
 /// The stored form starts with this, where releases up to 0.5.0 had the topology's version.
-const STORED_MARK: u64 = u64::MAX;
+const STORED_MARK: u64 = u64::MAX - 1;
 
 /// The fields alone, as serde derives them.
 #[derive(Serialize, Deserialize)]
@@ -111,7 +116,7 @@ struct Fields(#[serde(with = "Topology")] Topology);
 
 impl Serialize for Topology {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (STORED_MARK, Fields(self.clone())).serialize(serializer)
+        (STORED_MARK, (Fields(self.clone()), self.fixes_retention_s)).serialize(serializer)
     }
 }
 

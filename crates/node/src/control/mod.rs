@@ -340,6 +340,7 @@ impl State {
         }
         self.begin_slices(&topology);
         self.topology = topology;
+        self.topology.fixes_retention_s = Some(self.fixes_retention_s());
         Ok(())
     }
 

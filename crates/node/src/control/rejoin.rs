@@ -48,7 +48,7 @@ impl ControlNode {
 impl State {
     pub(super) fn adopt(&mut self, topology: Topology, has_witness: bool) {
         if topology.version > self.topology.version {
-            self.adopt_period(topology.retention_s);
+            self.adopt_period(&topology);
             self.topology = topology;
             let in_doubt = self.alerts.published + 1..=Slice::MAX;
             self.alerts.losses.slices.extend((!has_witness).then_some(in_doubt));

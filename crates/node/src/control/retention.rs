@@ -16,6 +16,7 @@ use super::ControlNode;
 use super::{Command, ControlCopy, State};
 use crate::clock::real_span;
 use crate::rpc::{Result, unavailable};
+use crate::topology::Topology;
 
 /// A shorter retention would cut into what a restart or a late reader needs.
 pub const PERIOD_S_MIN: u64 = 600;
@@ -135,6 +136,7 @@ impl State {
         self.set_topology(next)?;
         let period_s = Some(fixes_s).filter(|&seconds| seconds != self.topology.retention_s);
         self.fixes = FixRetention { period_s, from: Some(from) };
+        self.topology.fixes_retention_s = Some(fixes_s);
         self.suspension.fixes.awaits_order &= periods.fixes_s.is_none();
         self.suspension.alerts.awaits_order &= periods.alerts_s.is_none();
         Ok(())
@@ -146,13 +148,15 @@ impl State {
         self.set_periods(periods).expect("nothing else in the topology changes");
     }
 
-    /// Comes before the alerts get a period from an order that this log has missed. Nothing tells whether
-    /// that was meant for the fixes too, so they get the longer of it and their own.
-    pub(super) fn adopt_period(&mut self, alerts_s: u64) {
-        if alerts_s != self.topology.retention_s {
+    /// Comes before this log takes a topology that it has missed. One of an earlier release does not tell
+    /// whether its period was meant for the fixes too, so they get the longer of it and their own.
+    pub(super) fn adopt_period(&mut self, missed: &Topology) {
+        let (alerts_s, from) = (missed.retention_s, Some(self.fixes_retained_from()));
+        if let Some(fixes_s) = missed.fixes_retention_s {
+            self.fixes = FixRetention { period_s: (fixes_s != alerts_s).then_some(fixes_s), from };
+        } else if alerts_s != self.topology.retention_s {
             let own_s = self.fixes_retention_s();
             let is_longer = alerts_s != 0 && (own_s == 0 || own_s > alerts_s);
-            let from = Some(self.fixes_retained_from());
             self.fixes = FixRetention { period_s: is_longer.then_some(own_s), from };
         }
     }

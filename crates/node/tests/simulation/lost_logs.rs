@@ -453,21 +453,27 @@ fn start_control() -> Order {
     Order::StartEmpty { logs: vec!["control".into()] }
 }
 
+/// Starts the control log empty, and then the other logs that status names as lost.
+async fn start_first_team_empty(cluster: &Cluster, spared: &[String]) {
+    let node = cluster.node(4).unwrap();
+    node.order(start_control()).await.unwrap();
+    let is_named = |it: &ClusterStatus| it.problems.concat().contains("start-empty");
+    let mut logs = cluster.until("it names the lost logs", is_named).await.replicas;
+    logs.retain(|log| log.name != "control" && !spared.contains(&log.name));
+    sleep(seconds(5.0)).await;
+    let logs = logs.into_iter().map(|log| log.name).collect();
+    node.order(Order::StartEmpty { logs }).await.unwrap();
+    cluster.until("there are three copies", Cluster::is_redundant).await;
+}
+
 /// The control log's holders are the seeds too, and share their other logs with no other node.
 #[test]
 fn the_shards_go_on_with_their_fixes_without_any_copy_of_the_control_log() {
     run_all(4..8, async |seed| {
         let (cluster, clients, spared) = two_teams(seed).await;
-        let (node, before) = (cluster.node(4).unwrap(), saved_by_shard(&cluster).await);
+        let before = saved_by_shard(&cluster).await;
         let lost_at = replace_disks(&cluster, &[0, 1, 2]).await;
-        node.order(start_control()).await.unwrap();
-        let is_named = |it: &ClusterStatus| it.problems.concat().contains("start-empty");
-        let mut logs = cluster.until("it names the lost logs", is_named).await.replicas;
-        logs.retain(|log| log.name != "control" && !spared.contains(&log.name));
-        sleep(seconds(5.0)).await;
-        let logs = logs.into_iter().map(|log| log.name).collect();
-        node.order(Order::StartEmpty { logs }).await.unwrap();
-        cluster.until("there are three copies", Cluster::is_redundant).await;
+        start_first_team_empty(&cluster, &spared).await;
         sleep(seconds(60.0)).await;
         cluster.heal().await;
         assert!(saves(&cluster, 0).await);
@@ -476,6 +482,27 @@ fn the_shards_go_on_with_their_fixes_without_any_copy_of_the_control_log() {
             assert!(after > if is_spared { before[shard] } else { 0 });
         }
         check_feed(&cluster, clients, lost_at).await;
+    });
+}
+
+/// N590
+#[test]
+fn an_empty_control_log_asks_for_each_period_that_was_in_force() {
+    run_all(4..7, async |seed| {
+        let seconds = 7_200;
+        let (order, fixes_s, alerts_s) = match seed {
+            4 => (Order::Retain { seconds }, Some(seconds), Some(seconds)),
+            5 => (Order::RetainFixes { seconds }, Some(seconds), None),
+            _ => (Order::RetainAlerts { seconds }, None, Some(seconds)),
+        };
+        let (cluster, _clients, spared) = two_teams(seed).await;
+        cluster.node(4).unwrap().order(order).await.unwrap();
+        sleep(crate::seconds(10.0)).await;
+        replace_disks(&cluster, &[0, 1, 2]).await;
+        start_first_team_empty(&cluster, &spared).await;
+        let status = cluster.node(4).unwrap().status().await.unwrap();
+        assert_eq!(status.former_retention, convoy_service::FormerRetention { fixes_s, alerts_s });
+        assert_eq!([status.fixes_retention_s, status.retention_s], [0, 0]);
     });
 }
 
