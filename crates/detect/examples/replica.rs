@@ -134,7 +134,7 @@ fn detect(shards: &mut [Shard], mut segments: Vec<Segments>, meter: &mut Meter) 
         shard.settler()();
     });
     if slice % 6 == 0 {
-        meter.map("9 unfiled", &mut *shards, |shard| shard.take_unfiled().each_track(|_, _| {}));
+        meter.map("9 unfiled", &mut *shards, |shard| shard.take_unfiled().each_run(|_, _| {}));
     }
     if meter.on {
         let saved = meter.map("8 save", &*shards, |shard| Bytes::from(shard.capture().save()));

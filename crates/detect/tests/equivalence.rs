@@ -339,11 +339,10 @@ fn keep(saved: &mut Vec<Row>) -> impl FnMut(&[u8], &Fix, Millis) {
 /// In the order of its vehicles, and then of time.
 fn rows_of(unfiled: convoy_detect::Unfiled) -> Vec<Row> {
     let mut rows = Vec::new();
-    unfiled.each_track(|name, track| {
-        let start = rows.len();
-        track.iter().for_each(|(fix, at_ms)| keep(&mut rows)(name, fix, *at_ms));
-        rows[start..].sort_by_key(|row| row.1.time_ms);
+    unfiled.each_run(|name, run| {
+        run.iter().for_each(|(fix, at_ms)| keep(&mut rows)(name, fix, *at_ms))
     });
+    rows.sort_by_key(|row| (row.0.clone(), row.1.time_ms));
     rows
 }
 

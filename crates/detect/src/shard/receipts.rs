@@ -1,46 +1,39 @@
 //! The saved fixes that are in no archive file yet.
 //!
-//! Their IDs and positions are in the fleet anyway. So each has only a *receipt* of about 8 bytes: its
-//! slot, its two times, its speed and its heading. A fix is kept *whole* if it has alarms, or if its
-//! track is about to lose it, as when its vehicle moves to another shard.
+//! Their IDs and positions are in the fleet anyway. So each has only a *receipt* of about 5 bytes: its
+//! slot, its two times, and any speed, heading and accuracy. A fix is kept *whole* if it has alarms, or if
+//! its track is about to lose it, as when its vehicle moves to another shard.
 
-use convoy_core::prefetch::{prefetch, prefetch_slice};
 use convoy_core::{Fix, Millis, Vehicle};
 
 use super::Shard;
 use super::fixes::Rule;
 use super::fleet::{Fleet, Slot};
-use super::page::PAGE_SLOTS;
 use crate::blocks::{BLOCK_LEN, Column, get_block, put_block};
 
-/// The slot, `received` from the base, the delay, the speed and the heading. -1 stands for none.
-const COLUMNS: usize = 5;
+/// The receipts of so many slots lie together. A minute's are sorted within a core's cache.
+const BUCKET_SLOTS: usize = 4_096;
+/// The slot within its bucket, `received` from the base, the delay, the speed, the heading and the
+/// accuracy. -1 stands for none.
+const COLUMNS: usize = 6;
 const BLOCK_BYTES_MAX: usize = COLUMNS * (size_of::<Column>() + 5);
-const CHUNK_BYTES: usize = 32 << 10;
-const HEADINGS: u32 = 36_001;
-/// How many vehicles ahead a track is fetched. Its record is fetched twice as far ahead.
-const PREFETCH_AHEAD: usize = 6;
+const CHUNK_BYTES: usize = 16 << 10;
 
 /// A fix and its `received` time.
 type Row = (Fix, Millis);
 
 #[derive(Clone, Default)]
 pub(super) struct Receipts {
-    pages: Vec<PageReceipts>,
+    buckets: Vec<Bucket>,
     len: usize,
     base_ms: Millis,
     /// The earliest time of a fix with a receipt.
     earliest_ms: Millis,
     whole: Vec<(Vehicle, Row)>,
-    accuracies: Vec<Accuracy>,
 }
 
-/// Of a fix that has a receipt and an accuracy: its slot, its time from the base, and the metres.
-type Accuracy = (Slot, i32, u16);
-
-/// The receipts of one page's slots.
 #[derive(Clone)]
-struct PageReceipts {
+struct Bucket {
     /// The full blocks, packed.
     chunks: Vec<Vec<u8>>,
     open: [Column; COLUMNS],
@@ -52,18 +45,27 @@ struct PageReceipts {
 struct Receipt {
     time_ms: i32,
     received_ms: i32,
-    motion: u32,
+    speed_cms: Option<u16>,
+    heading_cdeg: Option<u16>,
+    /// 0 for none.
+    accuracy_m: u16,
 }
 
 impl Receipt {
     #[inline(always)]
-    fn at([_, received_ms, delay_ms, speed, heading]: &[Column; COLUMNS], row: usize) -> Self {
-        let motion = (speed[row] + 1) as u32 * HEADINGS + (heading[row] + 1) as u32;
-        Self { time_ms: received_ms[row] - delay_ms[row], received_ms: received_ms[row], motion }
+    fn at(columns: &[Column; COLUMNS], row: usize) -> Self {
+        let [_, received_ms, delay_ms, speed, heading, accuracy] = columns;
+        Self {
+            time_ms: received_ms[row] - delay_ms[row],
+            received_ms: received_ms[row],
+            speed_cms: speed[row].try_into().ok(),
+            heading_cdeg: heading[row].try_into().ok(),
+            accuracy_m: accuracy[row].max(0) as u16,
+        }
     }
 }
 
-impl PageReceipts {
+impl Bucket {
     const EMPTY: Self = Self { chunks: Vec::new(), open: [[0; BLOCK_LEN]; COLUMNS], open_len: 0 };
 
     fn close_block(&mut self) {
@@ -75,20 +77,46 @@ impl PageReceipts {
         self.open_len = 0;
     }
 
-    /// Visits each receipt, with its slot.
+    /// Visits each block, with its number of rows.
     #[inline(always)]
-    fn each(&self, mut visit: impl FnMut(usize, Receipt)) {
-        let mut visit_block = |columns: &[Column; COLUMNS], rows| {
-            (0..rows).for_each(|row| visit(columns[0][row] as usize, Receipt::at(columns, row)));
-        };
+    fn each_block(&self, mut visit: impl FnMut(&[Column; COLUMNS], usize)) {
         let mut columns = [[0; BLOCK_LEN]; COLUMNS];
         for mut bytes in self.chunks.iter().map(Vec::as_slice) {
             while !bytes.is_empty() {
                 columns.iter_mut().for_each(|column| get_block(&mut bytes, column));
-                visit_block(&columns, BLOCK_LEN);
+                visit(&columns, BLOCK_LEN);
             }
         }
-        visit_block(&self.open, self.open_len);
+        visit(&self.open, self.open_len);
+    }
+}
+
+/// One bucket's receipts, by slot.
+#[derive(Default)]
+struct Sorted {
+    /// Where each slot's receipts end.
+    ends: Vec<u32>,
+    receipts: Vec<Receipt>,
+}
+
+impl Sorted {
+    /// A counting sort.
+    fn fill(&mut self, bucket: &Bucket) {
+        let (Self { ends, receipts }, mut total) = (self, 0);
+        ends.clear();
+        ends.resize(BUCKET_SLOTS, 0);
+        bucket.each_block(|[slots, ..], rows| {
+            slots[..rows].iter().for_each(|&slot| ends[slot as usize] += 1)
+        });
+        ends.iter_mut().for_each(|count| total += std::mem::replace(count, total));
+        receipts.resize(total as usize, Receipt::default());
+        bucket.each_block(|columns, rows| {
+            for row in 0..rows {
+                let end = &mut ends[columns[0][row] as usize];
+                receipts[*end as usize] = Receipt::at(columns, row);
+                *end += 1;
+            }
+        });
     }
 }
 
@@ -104,32 +132,28 @@ impl Receipts {
             let vehicle = fleet.records[slot as usize].vehicle.clone();
             return self.whole.push((vehicle, (*fix, received_ms)));
         }
-        if let Some(accuracy_m) = fix.accuracy_m() {
-            self.accuracies.push((slot, (after_ms - delay_ms) as i32, accuracy_m));
+        let (number, place) = (slot as usize / BUCKET_SLOTS, slot as usize % BUCKET_SLOTS);
+        if number >= self.buckets.len() {
+            self.buckets.resize(number + 1, Bucket::EMPTY);
         }
-        let number = slot as usize / PAGE_SLOTS;
-        if number >= self.pages.len() {
-            self.pages.resize(number + 1, PageReceipts::EMPTY);
+        let bucket = &mut self.buckets[number];
+        let code = |value: Option<u16>| value.map_or(-1, i32::from);
+        let [speed, heading, accuracy] =
+            [code(fix.speed_cms), code(fix.heading_cdeg), code(fix.accuracy_m())];
+        let values = [place as i32, after_ms as i32, delay_ms as i32, speed, heading, accuracy];
+        for (column, value) in bucket.open.iter_mut().zip(values) {
+            column[bucket.open_len] = value;
         }
-        let page = &mut self.pages[number];
-        let [speed, heading] = [fix.speed_cms, fix.heading_cdeg].map(|it| it.map_or(-1, i32::from));
-        let values = [slot as i32, after_ms as i32, delay_ms as i32, speed, heading];
-        for (column, value) in page.open.iter_mut().zip(values) {
-            column[page.open_len] = value;
-        }
-        page.open_len += 1;
-        if page.open_len == BLOCK_LEN {
-            page.close_block();
+        bucket.open_len += 1;
+        if bucket.open_len == BLOCK_LEN {
+            bucket.close_block();
         }
         (self.len, self.earliest_ms) = (self.len + 1, self.earliest_ms.min(fix.time_ms));
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let chunks: usize = self.pages.iter().map(|page| page.chunks.len()).sum();
-        chunks * CHUNK_BYTES
-            + super::allocated(&self.pages)
-            + super::allocated(&self.whole)
-            + super::allocated(&self.accuracies)
+        let chunks: usize = self.buckets.iter().map(|bucket| bucket.chunks.len()).sum();
+        chunks * CHUNK_BYTES + super::allocated(&self.buckets) + super::allocated(&self.whole)
     }
 
     /// Whether it needs a fix that tracks with this floor may drop.
@@ -139,75 +163,40 @@ impl Receipts {
 
     /// Makes receipts for an `old` fleet fit a `new` one, which keeps the fixes from `floor_ms` on.
     pub fn carry_over(&mut self, rule: &Rule, [old, new]: [&Fleet; 2], floor_ms: Millis) {
-        let (mut by_slot, mut rows) = (self.by_slot(old), Vec::new());
-        *self = Self { whole: std::mem::take(&mut self.whole), ..Self::default() };
-        for (slot, record) in (0..).zip(&old.records) {
-            rows.clear();
-            by_slot.complete(old, rule, slot, &mut rows);
-            let new_slot = new.find(record.vehicle.as_bytes());
-            for &(fix, received_ms) in &rows {
+        let whole = std::mem::take(&mut self.whole);
+        let former = std::mem::replace(self, Self { whole, ..Self::default() });
+        former.each_slot(old, rule, |slot, rows| {
+            let vehicle = &old.records[slot as usize].vehicle;
+            let new_slot = new.find(vehicle.as_bytes());
+            for &(fix, received_ms) in rows {
                 match new_slot.filter(|_| fix.time_ms >= floor_ms) {
                     Some(slot) => self.push(new, slot, &fix, received_ms),
-                    None => self.whole.push((record.vehicle.clone(), (fix, received_ms))),
+                    None => self.whole.push((vehicle.clone(), (fix, received_ms))),
                 }
+            }
+        });
+    }
+
+    /// Visits each slot that has receipts, in order, with the fixes that they stand for.
+    #[inline]
+    fn each_slot(self, fleet: &Fleet, rule: &Rule, mut visit: impl FnMut(Slot, &[Row])) {
+        let (mut sorted, mut rows) = (Sorted::default(), Vec::new());
+        for (first, bucket) in (0..).step_by(BUCKET_SLOTS).zip(self.buckets) {
+            sorted.fill(&bucket);
+            let mut start = 0;
+            for (slot, &end) in (first..).zip(&sorted.ends) {
+                let own = &mut sorted.receipts[start..end as usize];
+                if !own.is_empty() {
+                    complete(fleet, rule, slot, self.base_ms, own, &mut rows);
+                    visit(slot, &rows);
+                }
+                start = end as usize;
             }
         }
     }
-
-    /// A counting sort. One page's share of it stays within a core's cache.
-    fn by_slot(&self, fleet: &Fleet) -> BySlot {
-        let (mut bounds, mut total) = (vec![0_u32; fleet.records.len() + 1], 0);
-        self.pages.iter().for_each(|page| page.each(|slot, _| bounds[slot + 1] += 1));
-        bounds.iter_mut().for_each(|count| total += std::mem::replace(count, total));
-        let mut receipts = vec![Receipt::default(); self.len];
-        for page in &self.pages {
-            page.each(|slot, receipt| {
-                receipts[bounds[slot + 1] as usize] = receipt;
-                bounds[slot + 1] += 1;
-            });
-        }
-        let mut accuracies = self.accuracies.clone();
-        accuracies.sort_unstable();
-        BySlot { base_ms: self.base_ms, bounds, receipts, accuracies }
-    }
 }
 
-struct BySlot {
-    base_ms: Millis,
-    /// Where each slot's receipts start, and where the last one's end.
-    bounds: Vec<u32>,
-    receipts: Vec<Receipt>,
-    /// In order.
-    accuracies: Vec<Accuracy>,
-}
-
-impl BySlot {
-    #[inline]
-    fn of(&mut self, slot: Slot) -> &mut [Receipt] {
-        let [from, to] = [slot, slot + 1].map(|at| self.bounds[at as usize] as usize);
-        &mut self.receipts[from..to]
-    }
-
-    /// Puts a slot's fixes in an empty list.
-    #[inline]
-    fn complete(&mut self, fleet: &Fleet, rule: &Rule, slot: Slot, rows: &mut Vec<Row>) {
-        complete(fleet, rule, slot, self.base_ms, self.of(slot), rows);
-        let first = self.accuracies.partition_point(|it| it.0 < slot);
-        let own = self.accuracies[first..].iter().take_while(|it| it.0 == slot);
-        add_accuracies(rows, self.base_ms, own);
-    }
-}
-
-/// Gives one slot's fixes, which are in time order, the accuracies that they had.
-fn add_accuracies<'a>(rows: &mut [Row], base_ms: Millis, own: impl Iterator<Item = &'a Accuracy>) {
-    for &(_, time_ms, accuracy_m) in own {
-        let found =
-            rows.binary_search_by_key(&(base_ms + Millis::from(time_ms)), |it| it.0.time_ms);
-        rows[found.expect("it has a receipt")].0.state_accuracy(100 * i64::from(accuracy_m));
-    }
-}
-
-/// Appends the fixes that a slot's receipts stand for, in time order.
+/// Makes `rows` the fixes that a slot's receipts stand for, in time order.
 #[inline]
 fn complete(
     fleet: &Fleet,
@@ -217,19 +206,22 @@ fn complete(
     receipts: &mut [Receipt],
     rows: &mut Vec<Row>,
 ) {
+    rows.clear();
     receipts.sort_unstable_by_key(|receipt| receipt.time_ms);
     let Some(first) = receipts.first() else { return };
     let mut track = fleet.fixes(slot, rule).since(base_ms + Millis::from(first.time_ms));
-    for &mut Receipt { time_ms, received_ms, motion } in receipts {
-        let stored = track.find(|fix| fix.time_ms == base_ms + Millis::from(time_ms));
-        let [speed_cms, heading_cdeg] = [motion / HEADINGS, motion % HEADINGS]
-            .map(|code| code.checked_sub(1).map(|value| value as u16));
-        let fix = Fix { speed_cms, heading_cdeg, ..stored.expect("a receipt's fix is stored") };
-        rows.push((fix, base_ms + Millis::from(received_ms)));
-    }
+    rows.extend(receipts.iter().map(
+        |&Receipt { time_ms, received_ms, speed_cms, heading_cdeg, accuracy_m }| {
+            let stored = track.find(|fix| fix.time_ms == base_ms + Millis::from(time_ms));
+            let mut fix =
+                Fix { speed_cms, heading_cdeg, ..stored.expect("a receipt's fix is stored") };
+            fix.state_accuracy(100 * i64::from(accuracy_m));
+            (fix, base_ms + Millis::from(received_ms))
+        },
+    ));
 }
 
-/// Saved fixes as they were at some instant, with the slow part of ordering them still to do.
+/// Saved fixes as they were at some instant, with the slow part of gathering them still to do.
 pub struct Unfiled {
     rule: Rule,
     fleet: Fleet,
@@ -241,55 +233,18 @@ impl Unfiled {
         self.receipts.len + self.receipts.whole.len()
     }
 
-    /// Visits each vehicle once, in the order of the IDs. Its fixes are nearly always in time order.
-    pub fn each_track(self, mut visit: impl FnMut(&[u8], &[Row])) {
+    /// Visits each fix once, in runs of one vehicle's. Nearly every vehicle has one run, in time order.
+    pub fn each_run(self, mut visit: impl FnMut(&[u8], &[Row])) {
         let Self { rule, fleet, mut receipts } = self;
-        let (mut by_slot, mut rows) = (receipts.by_slot(&fleet), Vec::new());
-        drop(receipts.pages);
-        receipts.whole.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        let mut whole = receipts.whole.chunk_by(|a, b| a.0 == b.0).peekable();
-        let slots = (0..fleet.records.len() as Slot).filter(|&slot| !by_slot.of(slot).is_empty());
-        let order = order_by_id(&fleet, slots);
-        let rows_of = |track: &[(Vehicle, Row)]| Vec::from_iter(track.iter().map(|it| it.1));
-        for (at, &slot) in order.iter().enumerate() {
-            if let Some(&far) = order.get(at + 2 * PREFETCH_AHEAD) {
-                prefetch(&raw const fleet.records[far as usize]);
-                prefetch(&raw const by_slot.bounds[far as usize]);
-                fleet.prefetch_view(order[at + PREFETCH_AHEAD]);
-                prefetch_slice(by_slot.of(order[at + PREFETCH_AHEAD]));
-            }
-            let vehicle = &fleet.records[slot as usize].vehicle;
-            while let Some(track) = whole.next_if(|track| track[0].0 < *vehicle) {
-                visit(track[0].0.as_bytes(), &rows_of(track));
-            }
-            rows.clear();
-            by_slot.complete(&fleet, &rule, slot, &mut rows);
-            if let Some(track) = whole.next_if(|track| track[0].0 == *vehicle) {
-                rows.extend(rows_of(track));
-            }
-            visit(vehicle.as_bytes(), &rows);
+        let mut whole = std::mem::take(&mut receipts.whole);
+        receipts.each_slot(&fleet, &rule, |slot, rows| {
+            visit(fleet.records[slot as usize].vehicle.as_bytes(), rows);
+        });
+        whole.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        for run in whole.chunk_by(|a, b| a.0 == b.0) {
+            visit(run[0].0.as_bytes(), &Vec::from_iter(run.iter().map(|it| it.1)));
         }
-        whole.for_each(|track| visit(track[0].0.as_bytes(), &rows_of(track)));
     }
-}
-
-/// Sorts copies of the IDs' first bytes, so that few comparisons read a record.
-fn order_by_id(fleet: &Fleet, slots: impl Iterator<Item = Slot>) -> Vec<Slot> {
-    const KEY_BYTES: usize = 24;
-    let id = |slot: Slot| fleet.records[slot as usize].vehicle.as_bytes();
-    let keyed = |slot| {
-        let (mut bytes, length) = ([0; KEY_BYTES], id(slot).len().min(KEY_BYTES));
-        bytes[..length].copy_from_slice(&id(slot)[..length]);
-        let [high, middle, low] = bytemuck::cast::<_, [u64; 3]>(bytes).map(u64::from_be);
-        (u128::from(high) << 64 | u128::from(middle), low, slot)
-    };
-    let mut order = Vec::with_capacity(fleet.len());
-    order.extend(slots.map(keyed));
-    order.sort_unstable_by_key(|it| it.0);
-    for alike in order.chunk_by_mut(|a, b| a.0 == b.0) {
-        alike.sort_unstable_by(|a, b| a.1.cmp(&b.1).then_with(|| id(a.2).cmp(id(b.2))));
-    }
-    order.iter().map(|it| it.2).collect()
 }
 
 impl Shard {
@@ -307,16 +262,19 @@ impl Shard {
 
     /// A copy of those of a few vehicles, which costs far less.
     pub fn unfiled_of(&self, vehicles: &[Vehicle]) -> Unfiled {
-        let Receipts { pages, whole, base_ms, accuracies, .. } = &self.receipts;
+        let Receipts { buckets, whole, base_ms, .. } = &self.receipts;
         let vehicles = std::collections::BTreeSet::from_iter(vehicles);
         let mut whole = Vec::from_iter(whole.iter().filter(|it| vehicles.contains(&it.0)).cloned());
         for vehicle in vehicles {
             let Some(slot) = self.fleet.find(vehicle.as_bytes()) else { continue };
-            let Some(page) = pages.get(slot as usize / PAGE_SLOTS) else { continue };
+            let Some(bucket) = buckets.get(slot as usize / BUCKET_SLOTS) else { continue };
             let (mut own, mut rows) = (Vec::new(), Vec::new());
-            page.each(|of, receipt| own.extend((of == slot as usize).then_some(receipt)));
+            bucket.each_block(|columns, len| {
+                let is_own =
+                    |row: &usize| columns[0][*row] as usize == slot as usize % BUCKET_SLOTS;
+                own.extend((0..len).filter(is_own).map(|row| Receipt::at(columns, row)));
+            });
             complete(&self.fleet, &self.rule, slot, *base_ms, &mut own, &mut rows);
-            add_accuracies(&mut rows, *base_ms, accuracies.iter().filter(|it| it.0 == slot));
             whole.extend(rows.into_iter().map(|row| (vehicle.clone(), row)));
         }
         self.with_tracks(Receipts { whole, ..Receipts::default() })

@@ -1,4 +1,4 @@
-//! A block: the tracks of a range of vehicles, as streams of numbers.
+//! A coded block: the tracks of a range of vehicles, as streams of numbers.
 //!
 //! In order: the row count; the units and the origin; for each vehicle, how much of its ID it
 //! shares with the one before, its ID's length and its number of fixes; the rest of each ID; and a
@@ -6,13 +6,13 @@
 //! streams are empty. If any has alarms or an accuracy, the byte 1 follows, with a stream of those rows' places and
 //! one of their alarms. Zeros pad a block that would take less than a bit a row.
 
-use convoy_core::{Alarms, Millis, VEHICLE_BYTES_MAX, check_vehicle};
+use convoy_core::{Alarms, Fix, Millis, VEHICLE_BYTES_MAX, check_vehicle};
 
 use super::entropy::{self, Reader};
 use super::track::{
     ALARMS_SHIFT, Predictor, QUANTITIES, Row, SENDING_SHIFT, STAGES, Units, Values, WITHOUT_MOTION,
 };
-use super::{MAGIC, Tracks, VERSION};
+use super::{Block, CODED_VERSION, END, MAGIC, Tracks};
 
 /// A block ends with the vehicle that brings it to this many rows. Its work then fits the cache.
 pub const ROWS: usize = 8192;
@@ -36,19 +36,16 @@ pub(super) struct BlockEncoder {
 }
 
 impl BlockEncoder {
-    /// For about so many rows.
-    pub fn new(rows: usize) -> Self {
-        let mut file = Vec::with_capacity(rows * 8);
-        file.extend_from_slice(MAGIC);
-        file.push(VERSION);
-        Self { file, ..Self::default() }
+    /// For a whole file.
+    pub fn new() -> Self {
+        Self { file: [&MAGIC[..], &[CODED_VERSION]].concat(), ..Self::default() }
     }
 
     /// Vehicles must come in the order of their IDs.
     #[inline]
-    pub fn add_track(&mut self, id: &[u8], rows: impl Iterator<Item = Row>) {
+    pub fn add_track(&mut self, id: &[u8], rows: &[(Fix, Millis)]) {
         let start = self.rows.len();
-        self.rows.extend(rows.map(|row| row.values()));
+        self.rows.extend(rows.iter().map(|(fix, at_ms)| Row::new(fix, *at_ms).values()));
         let track = &mut self.rows[start..];
         if track.is_empty() {
             return;
@@ -63,10 +60,9 @@ impl BlockEncoder {
         }
     }
 
-    /// An empty ID, which no vehicle has, marks a file's end.
     pub fn into_file(mut self) -> Vec<u8> {
         self.flush();
-        self.file.push(0);
+        self.file.push(END);
         self.file
     }
 
@@ -132,10 +128,8 @@ impl BlockEncoder {
         body.resize(body.len().max(4 + self.rows.len().div_ceil(8)), 0);
         self.last_shared = 0;
         self.rows.clear();
-        self.file.push(self.last_id.len() as u8);
-        self.file.append(&mut self.last_id);
-        self.file.extend_from_slice(&(body.len() as u64).to_le_bytes());
-        self.file.append(&mut body);
+        Block::put(&self.last_id, &mut self.file, |out| out.append(&mut body));
+        self.last_id.clear();
     }
 
     /// The median of each quantity over the first fixes of some tracks.

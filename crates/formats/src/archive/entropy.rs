@@ -7,20 +7,12 @@
 //! A stream is its count, and, unless it is all zeros, the number of classes, their code lengths,
 //! the length of the bits and the bits. Counts and lengths are 4 bytes, little-endian.
 
+use super::bits::{BitWriter, fold, peek, unfold, width_of};
+
 const CLASSES: usize = 65;
 /// A number of a lower class is written in one step.
 const SHORT_CLASSES: usize = 48;
 const CODE_BITS_MAX: u32 = 8;
-
-#[inline]
-fn fold(value: i64) -> u64 {
-    ((value << 1) ^ (value >> 63)) as u64
-}
-
-#[inline]
-fn class_of(folded: u64) -> u8 {
-    64 - folded.leading_zeros() as u8
-}
 
 fn count_classes(classes: &[u8]) -> [u32; CLASSES] {
     // Neighbours often share a class. With separate counters, they do not wait on each other.
@@ -80,7 +72,7 @@ pub(super) fn encode(values: &[i64], out: &mut Vec<u8>) {
     if values.iter().all(|&value| value == 0) {
         return out.push(0);
     }
-    let class_list: Vec<u8> = values.iter().map(|&value| class_of(fold(value))).collect();
+    let class_list: Vec<u8> = values.iter().map(|&value| width_of(fold(value)) as u8).collect();
     let counts = count_classes(&class_list);
     let lengths = code_lengths(&counts);
     let codes = codes(&lengths).expect("Huffman lengths make a code");
@@ -92,7 +84,7 @@ pub(super) fn encode(values: &[i64], out: &mut Vec<u8>) {
     out.extend_from_slice(&(bits.div_ceil(8) as u32).to_le_bytes());
     let start = out.len();
     out.resize(start + bits.div_ceil(8) + 8, 0);
-    let mut writer = BitWriter { out: &mut out[start..], at: 0, held: 0, held_bits: 0 };
+    let mut writer = BitWriter::new(&mut out[start..]);
     // For each class: its whole length, and the mask that turns its leading one into its code.
     let mut table = [(0u32, 0u32, 0u64); 256];
     for class in 0..classes.min(SHORT_CLASSES) {
@@ -111,25 +103,6 @@ pub(super) fn encode(values: &[i64], out: &mut Vec<u8>) {
         }
     }
     out.truncate(start + bits.div_ceil(8));
-}
-
-struct BitWriter<'a> {
-    out: &'a mut [u8],
-    at: usize,
-    held: u64,
-    held_bits: u32,
-}
-
-impl BitWriter<'_> {
-    #[inline]
-    fn put(&mut self, bits: u64, count: u32) {
-        self.held |= bits << self.held_bits;
-        self.held_bits += count;
-        self.out[self.at..self.at + 8].copy_from_slice(&self.held.to_le_bytes());
-        self.at += (self.held_bits / 8) as usize;
-        self.held >>= self.held_bits & !7;
-        self.held_bits &= 7;
-    }
 }
 
 pub(super) fn take_u32(input: &mut &[u8]) -> Option<u32> {
@@ -209,20 +182,6 @@ impl Iterator for Reader<'_> {
         self.at += usize::from(whole_bits);
         let top = u64::from(has_top) << (whole_bits - bits);
         let folded = top | low & top.saturating_sub(1);
-        Some((folded >> 1) as i64 ^ -((folded & 1) as i64))
+        Some(unfold(folded))
     }
-}
-
-/// At least 57 bits from bit `at` on, with zeros past the end.
-#[inline(always)]
-fn peek(bytes: &[u8], at: usize) -> u64 {
-    #[cold]
-    fn tail(bytes: &[u8], from: usize) -> u64 {
-        bytes.iter().skip(from).rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
-    }
-    let word = match bytes.get(at / 8..at / 8 + 8) {
-        Some(word) => u64::from_le_bytes(word.try_into().expect("8 bytes")),
-        None => tail(bytes, at / 8),
-    };
-    word >> (at % 8)
 }

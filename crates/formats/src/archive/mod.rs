@@ -2,15 +2,21 @@
 //!
 //! A file is `CVAR`, a version byte and a run of blocks. A block holds the tracks of a range of
 //! vehicle IDs, and starts with its length and its last ID, so that a reader who wants a few
-//! vehicles can step over the rest. Within a track, each value is stored as its difference from a
-//! prediction ([`track`]), in a code fitted to the block ([`entropy`]).
+//! vehicles can step over the rest. A block has one of two forms, and readers take either:
+//!
+//! - In a *coded* one, each value is its difference from a prediction ([`track`]), in a code fitted
+//!   to the block ([`entropy`]). It is the smaller, and history keeps it.
+//! - A [`packed`] one is the quicker, and is for a shard's young files.
 //!
 //! The bytes depend only on the set of fixes, not on their order, the machine or any library, so
 //! every replica writes the same file. There is no checksum here: the store keeps one for each file.
 
+mod bits;
 mod block;
 mod buffer;
 mod entropy;
+mod packed;
+mod packed_track;
 mod track;
 
 use std::ops::Range;
@@ -19,11 +25,16 @@ pub use block::ROWS as BLOCK_ROWS;
 use block::{BlockDecoder, BlockEncoder};
 pub use buffer::Buffer;
 use convoy_core::{Fix, Millis, ReceivedBatch};
+use packed::PackedDecoder;
+pub use packed::PackedEncoder;
 
 use crate::{Error, Result};
 
 const MAGIC: &[u8; 4] = b"CVAR";
-const VERSION: u8 = 1;
+const CODED_VERSION: u8 = 1;
+const PACKED_VERSION: u8 = 2;
+/// An empty ID, which no vehicle has, marks a file's end.
+const END: u8 = 0;
 
 /// A vehicle, and its fixes with their `received` times.
 pub type Track<'a> = (&'a [u8], &'a [(Fix, Millis)]);
@@ -59,30 +70,20 @@ impl Tracks {
     }
 }
 
-/// A file of tracks that come in the order of their vehicles.
+/// A coded file of tracks that come in the order of their vehicles.
 pub fn encode<'a>(tracks: impl Iterator<Item = Track<'a>>) -> Vec<u8> {
-    let mut encoder = FileEncoder::new(0);
-    tracks.for_each(|(id, rows)| encoder.push(id, rows));
-    encoder.finish()
+    let mut encoder = BlockEncoder::new();
+    tracks.for_each(|(id, rows)| encoder.add_track(id, rows));
+    encoder.into_file()
 }
 
-/// [`encode`], a track at a time.
-pub struct FileEncoder(BlockEncoder);
-
-impl FileEncoder {
-    /// For about so many rows.
-    pub fn new(rows: usize) -> Self {
-        Self(BlockEncoder::new(rows))
+/// The coded file of the same fixes as another.
+pub fn recode(file: &[u8]) -> Result<Vec<u8>> {
+    let mut encoder = BlockEncoder::new();
+    for tracks in decode_tracks(file, Millis::MIN)? {
+        tracks?.iter().for_each(|(id, rows)| encoder.add_track(id, rows));
     }
-
-    #[inline]
-    pub fn push(&mut self, id: &[u8], rows: &[(Fix, Millis)]) {
-        self.0.add_track(id, rows.iter().map(|(fix, at_ms)| track::Row::new(fix, *at_ms)));
-    }
-
-    pub fn finish(self) -> Vec<u8> {
-        self.0.into_file()
-    }
+    Ok(encoder.into_file())
 }
 
 /// The last vehicle of a block from [`split`] or from an [`Encoder`].
@@ -100,11 +101,10 @@ pub fn decode(file: &[u8]) -> Result<ReceivedBatch> {
 }
 
 /// The fixes of a file a block at a time, which takes far less memory. A block whose fixes are all
-/// earlier than `from_ms` comes back empty, for a fraction of the work.
+/// earlier than `from_ms` may come back empty, for a fraction of the work.
 pub fn decode_tracks(file: &[u8], from_ms: Millis) -> Result<impl Iterator<Item = Result<Tracks>>> {
     let tracks = move |block: Block| {
-        let decoder = BlockDecoder::new(block.body)?;
-        if decoder.reaches(from_ms)? { decoder.decode() } else { Some(Tracks::default()) }
+        if block.may_reach(from_ms)? { block.decode() } else { Some(Tracks::default()) }
     };
     Ok(blocks(file)?.into_iter().map(move |block| tracks(block).ok_or_else(damaged)))
 }
@@ -121,17 +121,15 @@ pub fn split(file: &[u8]) -> Result<Vec<(&[u8], Range<usize>)>> {
 
 /// The contents of a block from [`split`] or from an [`Encoder`].
 pub fn decode_block(mut block: &[u8]) -> Result<Tracks> {
-    let block = Block::take(&mut block).ok_or_else(damaged)?;
-    BlockDecoder::new(block.body).and_then(|decoder| decoder.decode()).ok_or_else(damaged)
+    Block::take(&mut block).and_then(|block| block.decode()).ok_or_else(damaged)
 }
 
-/// Whether a block has a fix with an alarm, or with an accuracy. It decodes no row.
+/// Whether a block has a fix with an alarm, or is a coded one and has a fix with an accuracy. It decodes no row.
 pub fn has_alarms(mut block: &[u8]) -> Result<bool> {
-    let block = Block::take(&mut block).ok_or_else(damaged)?;
-    BlockDecoder::new(block.body).map(|decoder| decoder.has_alarms()).ok_or_else(damaged)
+    Block::take(&mut block).and_then(|block| block.has_alarms()).ok_or_else(damaged)
 }
 
-/// Makes blocks of tracks that come in the order of their vehicles.
+/// Makes coded blocks of tracks that come in the order of their vehicles.
 #[derive(Default)]
 pub struct Encoder(BlockEncoder);
 
@@ -139,7 +137,7 @@ impl Encoder {
     /// Returns a block and its last vehicle, if this track has filled one. A track may come in
     /// several parts, if each but the last has [`BLOCK_ROWS`] rows or more.
     pub fn push(&mut self, id: &[u8], rows: &[(Fix, Millis)]) -> Option<(Vec<u8>, Vec<u8>)> {
-        self.0.add_track(id, rows.iter().map(|(fix, at_ms)| track::Row::new(fix, *at_ms)));
+        self.0.add_track(id, rows);
         self.take()
     }
 
@@ -168,6 +166,40 @@ impl<'a> Block<'a> {
         Some(Self { last, body: rest.split_off(..usize::try_from(length).ok()?)? })
     }
 
+    /// Appends one, whose body `write` appends.
+    fn put(last: &[u8], out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+        out.push(last.len() as u8);
+        out.extend_from_slice(last);
+        out.extend_from_slice(&[0; 8]);
+        let start = out.len();
+        write(out);
+        let length = (out.len() - start) as u64;
+        out[start - 8..start].copy_from_slice(&length.to_le_bytes());
+    }
+
+    /// This and the next two give `None` if the block is damaged.
+    fn decode(&self) -> Option<Tracks> {
+        match PackedDecoder::new(self.body) {
+            Some(packed) => packed.decode(),
+            None => BlockDecoder::new(self.body)?.decode(),
+        }
+    }
+
+    /// Whether a fix may be at or after an instant.
+    fn may_reach(&self, from_ms: Millis) -> Option<bool> {
+        match PackedDecoder::new(self.body) {
+            Some(packed) => Some(packed.may_reach(from_ms)),
+            None => BlockDecoder::new(self.body)?.reaches(from_ms),
+        }
+    }
+
+    fn has_alarms(&self) -> Option<bool> {
+        match PackedDecoder::new(self.body) {
+            Some(packed) => Some(packed.has_alarms()),
+            None => Some(BlockDecoder::new(self.body)?.has_alarms()),
+        }
+    }
+
     fn length(&self) -> usize {
         1 + self.last.len() + 8 + self.body.len()
     }
@@ -175,7 +207,7 @@ impl<'a> Block<'a> {
 
 fn blocks(file: &[u8]) -> Result<Vec<Block<'_>>> {
     let mut rest = match file.strip_prefix(MAGIC) {
-        Some([VERSION, rest @ ..]) => rest,
+        Some([CODED_VERSION | PACKED_VERSION, rest @ ..]) => rest,
         Some([version, ..]) => {
             return Err(Error::unreadable(format!(
                 "archive version {version} needs a newer convoy"
@@ -184,7 +216,7 @@ fn blocks(file: &[u8]) -> Result<Vec<Block<'_>>> {
         _ => return Err(Error::unreadable("this is not an archive file")),
     };
     let mut blocks = Vec::new();
-    while rest != [0] {
+    while rest != [END] {
         blocks.push(Block::take(&mut rest).ok_or_else(damaged)?);
     }
     Ok(blocks)

@@ -8,6 +8,7 @@ use parquet::schema::parser::parse_message_type;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
+use crate::packed::{any_rich_rows, packed};
 use crate::round_trip::{buffer_of, written};
 use crate::support::{NOON_MS, any_rows, batch_of, read, traffic};
 
@@ -20,6 +21,22 @@ fn damaged(mut bytes: Vec<u8>, edits: &[(Index, Option<u8>)]) -> Vec<u8> {
 }
 
 proptest! {
+    #[test]
+    fn a_damaged_packed_block_panics_nobody(
+        rows in any_rich_rows(),
+        edits in prop::collection::vec(any::<(Index, u8)>(), 1..4),
+    ) {
+        // The lengths stay right, so that the block is reached. Its counts are near its start.
+        for reach in [200, usize::MAX] {
+            let mut file = packed(&rows);
+            for (place, byte) in &edits {
+                let at = place.index(file.len().min(reach));
+                file[at] = *byte;
+            }
+            let _ = archive::decode(&file);
+        }
+    }
+
     #[test]
     fn no_decoder_panics(rows in any_rows(), edits in prop::collection::vec(any::<(Index, Option<u8>)>(), 1..4)) {
         let options = ReadOptions::default();
@@ -44,7 +61,9 @@ proptest! {
 fn what_is_cut_short_is_never_taken_for_whole() {
     let rows = traffic(5, 4);
     let (file, body) = (buffer_of(&rows).encode(), body::encode_binary(&batch_of(&rows).fixes));
-    assert!((0..file.len()).all(|length| archive::decode(&file[..length]).is_err()));
+    for file in [file, packed(&rows)] {
+        assert!((0..file.len()).all(|length| archive::decode(&file[..length]).is_err()));
+    }
     let parse = |length| body::parse(BodyFormat::Binary, &body[..length], &ReadOptions::default());
     assert!((0..body.len()).all(|length| parse(length).is_err()));
 }
@@ -52,8 +71,8 @@ fn what_is_cut_short_is_never_taken_for_whole() {
 #[test]
 fn a_later_version_is_named() {
     let mut file = buffer_of(&[]).encode();
-    file[4] = 2;
-    assert!(archive::decode(&file).unwrap_err().to_string().contains("version 2"));
+    file[4] = 3;
+    assert!(archive::decode(&file).unwrap_err().to_string().contains("version 3"));
 }
 
 #[test]

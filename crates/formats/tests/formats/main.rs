@@ -10,6 +10,7 @@ mod keys;
 mod marks;
 mod meaning;
 mod notes;
+mod packed;
 mod parquet_types;
 mod replay;
 mod round_trip;

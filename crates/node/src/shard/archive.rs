@@ -11,8 +11,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use convoy_core::Millis;
-use convoy_detect::Shard;
-use convoy_formats::archive::FileEncoder;
+use convoy_detect::{Edition, Shard};
+use convoy_formats::archive::{PackedEncoder, recode};
 use convoy_history::{Kind, Span, cover, overlaps};
 use serde::{Deserialize, Serialize};
 
@@ -70,9 +70,10 @@ pub fn kind_of(file_name: &str) -> Kind {
     }
 }
 
-pub(super) fn encode_timely(fixes: convoy_detect::Unfiled) -> Vec<u8> {
-    let mut encoder = FileEncoder::new(fixes.count());
-    fixes.each_track(|vehicle, rows| encoder.push(vehicle, rows));
+/// A packed file of fixes that were received in a span.
+pub(super) fn encode_timely(fixes: convoy_detect::Unfiled, (first_ms, _): Span) -> Vec<u8> {
+    let mut encoder = PackedEncoder::new(first_ms, fixes.count());
+    fixes.each_run(|vehicle, rows| encoder.push(vehicle, rows));
     encoder.finish()
 }
 
@@ -180,11 +181,17 @@ impl Archive {
         shard: &mut Shard,
     ) -> impl FnOnce() -> Vec<(String, Vec<u8>)> + Send + use<> {
         let span = self.open_span.take();
-        let timely = span.map(|span| (self.timely.add(Kind::Fixes, span), shard.take_unfiled()));
+        let timely =
+            span.map(|span| (self.timely.add(Kind::Fixes, span), shard.take_unfiled(), span));
+        // A copy that replays a cut from before the upgrade must make the very file that its peers have.
+        let is_coded = shard.edition() < Edition::Fifth;
         let late = take(&mut self.open_late);
         let late = late.span().map(|span| (self.late.add(Kind::Late, span), late));
         move || {
-            let timely = timely.map(|(name, fixes)| (name, encode_timely(fixes)));
+            let timely = timely.map(|(name, fixes, span)| {
+                let file = encode_timely(fixes, span);
+                (name, if is_coded { recode(&file).expect("it was just made") } else { file })
+            });
             timely.into_iter().chain(late.map(|(name, fixes)| (name, fixes.encode()))).collect()
         }
     }
@@ -203,6 +210,10 @@ impl Archive {
 
 #[cfg(test)]
 mod tests {
+    use convoy_core::{Fix, FixBatch, Point, Settings};
+    use convoy_detect::{Backlog, PackedFixes};
+    use convoy_formats::archive;
+
     use super::*;
 
     #[test]
@@ -218,5 +229,25 @@ mod tests {
         let loaded = Archive::load(&archive.save()).unwrap();
         assert_eq!(loaded.expired_ms(), 7);
         assert_eq!(Vec::from_iter(loaded.files(Kind::Late)), [("late-00000001".into(), (9, 9))]);
+    }
+
+    #[test]
+    fn a_cut_that_was_logged_before_the_upgrade_gives_the_file_of_that_release() {
+        let settings = Settings::default();
+        let received_ms = settings.close_of(99);
+        let fix = Fix::new(received_ms, Point::from_degrees(50.0, 8.0));
+        let file_at = |edition| {
+            let (mut archive, mut shard) = (Archive::default(), Shard::new(settings, 0, 1, 100));
+            let (mut batch, mut backlog) = (FixBatch::default(), Backlog::default());
+            batch.push(b"truck", &fix).unwrap();
+            backlog.push(PackedFixes::named(batch.as_bytes().to_vec().into(), received_ms));
+            shard.ingest_backlog(&mut backlog, |_, _, at_ms| archive.note_saved(at_ms));
+            shard.set_edition(edition);
+            archive.cut(&mut shard)().remove(0).1
+        };
+        let coded = archive::encode([(&b"truck"[..], &[(fix, received_ms)][..])].into_iter());
+        assert_eq!(file_at(Edition::Fourth), coded);
+        assert_ne!(file_at(Edition::Fifth), coded);
+        assert_eq!(recode(&file_at(Edition::Fifth)).unwrap(), coded);
     }
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use convoy_core::{Millis, Vehicle};
+use convoy_history::{Kind, overlaps};
 use futures::future::OptionFuture;
 
 use super::archive::encode_timely;
@@ -28,14 +29,13 @@ impl ShardNode {
         let _turn = OptionFuture::from(turn).await;
         let state = machine.hold().await;
         let seen = look(&state);
-        if !state.archive.has_unfiled_in(window) {
-            return (seen, None);
-        }
+        let span = state.archive.unfiled_span(Kind::Fixes).filter(|span| overlaps(*span, window));
+        let Some(span) = span else { return (seen, None) };
         let copy = move || match few {
             Some(vehicles) => state.shard.unfiled_of(&vehicles),
             None => state.shard.unfiled(),
         };
         let fixes = self.env.urgent.run(copy).await;
-        (seen, Some(self.env.background.run(move || encode_timely(fixes)).await.into()))
+        (seen, Some(self.env.background.run(move || encode_timely(fixes, span)).await.into()))
     }
 }
