@@ -6,6 +6,12 @@ pub fn prefetch<T>(address: *const T) {
     hint::<true, T>(address);
 }
 
+/// Starts loading a line into the second cache, for a long run of scattered reads.
+#[inline(always)]
+pub fn prefetch_far<T>(address: *const T) {
+    hint::<false, T>(address);
+}
+
 /// Loads a line into the nearest cache, or only the second, which can wait for more lines at once.
 /// It does nothing on other processors than x86-64.
 #[inline(always)]

@@ -84,8 +84,11 @@ impl Segment {
     #[inline]
     pub fn is_neighbour(&self, other: &Self, radius_m: f64) -> bool {
         let (own, others) = (self.points(), other.points());
-        let distances_m2 = [0, 1, 2].map(|at| own[at].distance_m2(others[at]));
-        let slack = [0, 1, 2].map(|at| self.slack[at].max(other.slack[at]));
+        let (mut distances_m2, mut slack) = ([0.0; 3], [0; 3]);
+        for at in 0..3 {
+            distances_m2[at] = own[at].distance_m2(others[at]);
+            slack[at] = self.slack[at].max(other.slack[at]);
+        }
         Self::is_in_reach(distances_m2, slack, radius_m)
     }
 

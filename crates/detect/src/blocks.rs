@@ -10,6 +10,7 @@ const PACKED_LEN_MIN: usize = BLOCK_LEN / 2;
 
 pub type Column = [i32; BLOCK_LEN];
 
+#[inline(always)]
 pub fn put_block(values: &[i32], out: &mut Vec<u8>) {
     if values.len() < PACKED_LEN_MIN {
         return values.iter().for_each(|&value| out.extend_from_slice(&value.to_le_bytes()));
@@ -29,6 +30,7 @@ pub fn put_block(values: &[i32], out: &mut Vec<u8>) {
     out.extend_from_slice(&packed[..length]);
 }
 
+#[inline(always)]
 pub fn get_block(bytes: &mut &[u8], values: &mut [i32]) {
     if values.len() < PACKED_LEN_MIN {
         return values.fill_with(|| bytes.get_i32_le());

@@ -341,8 +341,11 @@ impl Local {
 pub fn label(settings: &Settings, plan: &Plan, segments: &[Segments]) -> Vec<Vec<Label>> {
     let group = segments.len().div_ceil(SOURCES_MAX);
     let scatter = |group: &[Segments]| {
-        let lists = Vec::from_iter(group.iter().map(|it| (it.segments(), it.keys())));
-        cells::scatter_together(plan, &lists)
+        if let [only] = group {
+            return cells::scatter(plan, only.segments(), only.keys());
+        }
+        let keys = Vec::from_iter(group.iter().map(Segments::keys)).concat();
+        cells::scatter(plan, &Vec::from_iter(group.iter().map(Segments::segments)).concat(), &keys)
     };
     let (scattered, routings): (Vec<_>, Vec<_>) = segments.par_chunks(group).map(scatter).unzip();
     let (clustered, boundaries): (Vec<_>, Vec<_>) = exchange(scattered)

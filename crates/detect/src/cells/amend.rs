@@ -11,9 +11,6 @@ use convoy_core::Segment;
 use super::wire::Parcel;
 use super::{Plan, Routing, scatter};
 
-/// The places of the segments to leave out of a parcel: of each class, and of the ghosts.
-pub(super) type Struck = [Vec<usize>; 3];
-
 /// Segments, and their keys in ascending order.
 pub type Keyed<'a> = (&'a [Segment], &'a [u32]);
 
@@ -24,36 +21,35 @@ pub fn amend(plan: &Plan, routing: &Routing, sent: Keyed, wanted: Keyed) -> (Vec
     let (segments, keys): (Vec<_>, Vec<_>) =
         fresh.iter().map(|&at| (wanted.0[at], wanted.1[at])).unzip();
     let (parcels, late) = scatter(plan, &segments, &keys);
-    let struck = places(routing, &stale, plan.parts());
+    let struck = origins(routing, &stale);
 
-    // A part's labels come for what is left of the first parcel, and then for the second.
-    let mut sizes = routing.sizes.clone();
-    for (lane, size) in sizes.iter_mut().enumerate() {
-        *size -= struck[lane / 2][lane % 2].len();
-    }
-    let first_late = sizes.len() as u16;
-    sizes.extend(late.sizes);
-    let mut lanes = vec![0; wanted.1.len()];
+    let first_late = routing.ends.last().copied().unwrap_or(0);
+    let late_ends = late.ends.iter().map(|end| first_late + end);
+    let ends = routing.ends.iter().copied().chain(late_ends).collect();
+    let mut places = vec![0; wanted.1.len()];
     for (run, to) in kept {
-        lanes[to..][..run.len()].copy_from_slice(&routing.lanes[run]);
+        places[to..][..run.len()].copy_from_slice(&routing.places[run]);
     }
-    fresh.iter().zip(late.lanes).for_each(|(&at, lane)| lanes[at] = first_late + lane);
+    for (&at, place) in fresh.iter().zip(late.places) {
+        places[at] = first_late + place;
+    }
 
-    let write = |(struck, parcel): (&Struck, Bytes)| {
-        let list = postcard::to_stdvec(struck).expect("places are numbers");
+    let write = |(struck, parcel): (&Vec<u32>, Bytes)| {
+        let list = postcard::to_stdvec(struck).expect("origins are numbers");
         [&list, &*parcel].concat().into()
     };
-    (struck.iter().zip(parcels).map(write).collect(), Routing { lanes, sizes, ghosts: Vec::new() })
+    (struck.iter().zip(parcels).map(write).collect(), Routing { places, ends, ghosts: Vec::new() })
 }
 
-/// What one source has sent to one part. An empty amendment changes nothing.
-pub(super) fn open<'a>(first: &'a [u8], amendment: &'a [u8]) -> Vec<Parcel<'a>> {
-    let first = Parcel::open(first);
+/// What one source has sent to one part, with origins from `first` on. An empty amendment changes nothing.
+pub(super) fn open<'a>(sent: &'a [u8], amendment: &'a [u8], first: u32) -> Vec<Parcel<'a>> {
     if amendment.is_empty() {
-        return vec![first];
+        return vec![Parcel::open(sent, first, Vec::new())];
     }
-    let (struck, second) = postcard::take_from_bytes(amendment).expect("a whole amendment");
-    vec![first.without(struck), Parcel::open(second)]
+    let (struck, late) = postcard::take_from_bytes(amendment).expect("a whole amendment");
+    let early = Parcel::open(sent, first, struck);
+    let late = Parcel::open(late, early.end(), Vec::new());
+    vec![early, late]
 }
 
 #[derive(Default)]
@@ -91,22 +87,19 @@ impl Difference {
     }
 }
 
-/// Where the `stale` segments, and their ghosts, are in each part's parcel.
-fn places(routing: &Routing, stale: &[usize], parts: usize) -> Vec<Struck> {
-    let mut struck = vec![Struck::default(); parts];
-    let (mut counts, mut counted) = (vec![0; 2 * parts], 0);
+/// The origins of the `stale` segments and of their ghosts in each part's parcel, in order.
+fn origins(routing: &Routing, stale: &[usize]) -> Vec<Vec<u32>> {
+    let mut struck = vec![Vec::new(); routing.ends.len()];
     for &at in stale {
-        routing.lanes[counted..at].iter().for_each(|&lane| counts[usize::from(lane)] += 1);
-        let lane = usize::from(routing.lanes[at]);
-        struck[lane / 2][lane % 2].push(counts[lane]);
-        counted = at;
+        let place = routing.places[at];
+        let part = routing.ends.partition_point(|&end| end <= place);
+        struck[part].push(place - part.checked_sub(1).map_or(0, |before| routing.ends[before]));
     }
-    let mut counts = vec![0; parts];
-    for &(at, holder) in &routing.ghosts {
-        if stale.binary_search(&at).is_ok() {
-            struck[holder][2].push(counts[holder]);
+    for &(at, holder, origin) in &routing.ghosts {
+        if stale.binary_search(&(at as usize)).is_ok() {
+            struck[holder].push(origin);
         }
-        counts[holder] += 1;
     }
+    struck.iter_mut().for_each(|origins| origins.sort_unstable());
     struck
 }

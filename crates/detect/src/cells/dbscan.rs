@@ -1,51 +1,63 @@
-//! DBSCAN over the segments that one part can see.
+//! DBSCAN above density 3, over the segments that one part can see.
 //!
-//! Above density 3, cores are found by counting, clusters are the components of the cores, and each
+//! Cores are found by counting, clusters are the components of the cores, and each
 //! border segment then joins its nearest core. A ghost at the rim of the halo may be a core without
 //! looking like one, but it is too far out to be the neighbour of a segment that this part owns.
 
 use convoy_core::Settings;
+use fearless_simd::Simd;
 
-use super::is_chained;
+use super::Pieces;
+use super::scale::Scale;
+use super::stitch::Piece;
 use super::sweep::{components, pairs};
 use super::tree::{Tree, item_of};
-use super::wire::Tagged;
+use super::wire::{Rows, Stream, Tagged};
 
-/// The number of a segment that is in no piece.
-const NOISE: u32 = u32::MAX;
-
-pub struct Pieces {
-    pub count: usize,
-    /// Each segment's piece. Noise has a number beyond the count.
-    pub numbers: Vec<u32>,
-    /// Whether each segment is a core. Empty where clusters are plain components.
-    cores: Vec<bool>,
+/// The pieces of all that the streams hold. Their origins are below `origins`.
+#[inline(always)]
+pub fn pieces<S: Simd>(
+    simd: S,
+    settings: &Settings,
+    streams: &mut [Stream],
+    origins: usize,
+) -> Pieces {
+    // Each is tagged with its origin.
+    let mut segments = Vec::with_capacity(origins);
+    let mut keys = Vec::with_capacity(origins);
+    for stream in streams {
+        let mut rows = Rows::default();
+        stream.read_below(simd, Scale::new(settings.radius_m), Stream::END, &mut rows);
+        let tagged = |(segment, tag)| Tagged { segment, tag };
+        segments.extend(rows.segments.into_iter().zip(rows.origins).map(tagged));
+        keys.append(&mut rows.keys);
+    }
+    find(settings, &segments, &keys, origins)
 }
 
-impl Pieces {
-    pub fn find(settings: &Settings, segments: &[Tagged]) -> Self {
-        if is_chained(settings) {
-            let (count, numbers) = components(settings.radius_m, segments);
-            return Self { count, numbers, cores: Vec::new() };
-        }
-        let (cores, borders) = classify(settings, segments);
-        let core_indexes = || (0..segments.len()).filter(|&index| cores[index]);
-        let core_segments: Vec<_> = core_indexes().map(|index| segments[index]).collect();
-        let (count, core_numbers) = components(settings.radius_m, &core_segments);
-        let mut numbers = vec![NOISE; segments.len()];
-        core_indexes().zip(core_numbers).for_each(|(index, number)| numbers[index] = number);
-        for (border, core) in borders.into_iter().enumerate() {
-            if let Some(core) = core {
-                numbers[border] = numbers[core as usize];
-            }
-        }
-        Self { count, numbers, cores }
+fn find(settings: &Settings, segments: &[Tagged], keys: &[u32], origins: usize) -> Pieces {
+    let (is_core, nearest_cores) = classify(settings, segments);
+    let cores = Vec::from_iter(segments.iter().zip(is_core).filter(|it| it.1).map(|it| *it.0));
+    let (count, core_numbers) = components(settings.radius_m, &cores);
+    let mut found = Pieces {
+        pieces: vec![Piece::EMPTY; count],
+        numbers: vec![Pieces::NONE; origins],
+        cores: vec![false; origins],
+    };
+    for (core, number) in cores.iter().zip(core_numbers) {
+        found.numbers[core.tag as usize] = number;
+        found.cores[core.tag as usize] = true;
     }
-
-    /// Whether a segment's neighbours are all in its cluster or, as borders, could be.
-    pub fn is_link(&self, index: usize) -> bool {
-        self.cores.get(index).is_none_or(|&core| core)
+    for ((tagged, &key), nearest_core) in segments.iter().zip(keys).zip(nearest_cores) {
+        let origin = tagged.tag as usize;
+        if let Some(core) = nearest_core {
+            found.numbers[origin] = found.numbers[segments[core as usize].tag as usize];
+        }
+        if let Some(piece) = found.pieces.get_mut(found.numbers[origin] as usize) {
+            piece.absorb(Piece::of(key));
+        }
     }
+    found
 }
 
 /// Whether each segment is a core; and, for each border segment, its nearest core.

@@ -7,15 +7,19 @@ use std::cell::OnceCell;
 
 use convoy_core::Segment;
 use convoy_core::geo::LON_E7_MAX;
+use fearless_simd::{f32x16, i32x16, mask32x16, prelude::*};
 
+use super::fields::Fields;
 use super::plan::Area;
 use super::{Plan, lat_span_e7, lon_span_e7};
+
+const POLE_E7: i32 = 900_000_000;
 
 pub struct Halos<'a> {
     plan: &'a Plan,
     areas: Vec<Area>,
-    /// For each part, an area in which no segment is anyone's ghost.
-    interiors: Vec<Area>,
+    /// The latitude that the halo spans, and that of a wide segment.
+    lat_spans_e7: [i32; 2],
     /// For each part, those that may need its ghosts, and its wide ones.
     adjacent: Vec<[OnceCell<Vec<usize>>; 2]>,
 }
@@ -23,30 +27,29 @@ pub struct Halos<'a> {
 impl<'a> Halos<'a> {
     pub fn new(plan: &'a Plan) -> Self {
         let areas = plan.areas();
-        let interior = |area: &Area| {
-            let ([[south, north], [west, east]], [lat_e7, lon_e7]) =
-                (*area, spans_e7(plan.halo_m, area));
-            // A higher part is north or east of some cut, or else across the antimeridian.
-            let south = if plan.one_sided { south } else { south + lat_e7 };
-            let west = if plan.one_sided {
-                west.max(lon_e7 - i64::from(LON_E7_MAX))
-            } else {
-                west + lon_e7
-            };
-            [[south, north - lat_e7], [west, east - lon_e7]]
-        };
-        let (interiors, adjacent) =
-            (areas.iter().map(interior).collect(), vec![Default::default(); areas.len()]);
-        Self { plan, areas, interiors, adjacent }
+        let lat_spans_e7 = [false, true].map(|is_wide| lat_span_e7(halo_m(plan, is_wide)) as i32);
+        let adjacent = vec![Default::default(); areas.len()];
+        Self { plan, areas, lat_spans_e7, adjacent }
     }
 
-    /// Whether a segment is surely too far from its cell's edges to be a ghost.
+    /// The part that owns each segment, and whether it is near enough to an edge that it may have ghosts.
     #[inline(always)]
-    pub fn is_interior(&self, segment: &Segment, owner: usize) -> bool {
-        let ([[south, north], [west, east]], mean) = (self.interiors[owner], segment.mean);
-        (south..north).contains(&mean.lat_e7.into())
-            && (west..east).contains(&mean.lon_e7.into())
-            && !self.is_wide(segment)
+    pub fn locate<S: Simd>(&self, fields: &Fields<S>) -> (i32x16<S>, mask32x16<S>) {
+        let [lat, lon] = fields.mean;
+        let splat = |value: i32| i32x16::splat(lat.simd, value);
+        let is_wide = fields.slack[2].simd_gt(i32::from(Segment::FACE_VALUE[2]));
+        let lat_span = is_wide.select(splat(self.lat_spans_e7[1]), splat(self.lat_spans_e7[0]));
+        // A cosine is at least the share of the way that is left to the pole. That bound needs no series.
+        let to_pole = (splat(POLE_E7) - lat.abs() - lat_span).max(POLE_E7 / 1_000);
+        let secant =
+            f32x16::splat(lat.simd, 1.001 * POLE_E7 as f32) / to_pole.to_float::<f32x16<S>>();
+        let lon_span =
+            (lat_span.to_float::<f32x16<S>>() * secant).min(1e8).to_int::<i32x16<S>>() + 2;
+        // Where ghosts go only to higher parts, a high side needs none for its cut.
+        let looks_down = is_wide | mask32x16::splat(lat.simd, !self.plan.one_sided);
+        let down = [looks_down.select(lat_span, splat(0)), looks_down.select(lon_span, splat(0))];
+        let (owners, is_at_cut) = self.plan.find_owners(fields.mean, [[lat_span, lon_span], down]);
+        (owners, is_at_cut | (lon.abs() + lon_span).simd_ge(LON_E7_MAX))
     }
 
     #[inline(always)]
@@ -57,8 +60,7 @@ impl<'a> Halos<'a> {
     /// The parts that need a ghost of a segment.
     pub fn holders(&self, segment: &Segment, owner: usize) -> impl Iterator<Item = usize> {
         let is_wide = self.is_wide(segment);
-        let widening = Segment::mean_reach_m(1.0) / Segment::reach_m(1.0, Segment::FACE_VALUE[2]);
-        let halo_m = self.plan.halo_m * if is_wide { widening } else { 1.0 };
+        let halo_m = halo_m(self.plan, is_wide);
         let adjacent = self.adjacent[owner][usize::from(is_wide)].get_or_init(|| {
             let spans_e7 = spans_e7(halo_m, &self.areas[owner]);
             let first = if self.plan.one_sided && !is_wide { owner } else { 0 };
@@ -72,6 +74,12 @@ impl<'a> Halos<'a> {
         let spans_e7 = spans_e7(halo_m, &mean);
         adjacent.iter().copied().filter(move |&part| are_within(&mean, &self.areas[part], spans_e7))
     }
+}
+
+/// How far from its mean a segment is copied. A two-sided halo covers wide segments too.
+fn halo_m(plan: &Plan, is_wide: bool) -> f64 {
+    let widening = Segment::mean_reach_m(1.0) / Segment::reach_m(1.0, Segment::FACE_VALUE[2]);
+    plan.halo_m * if is_wide && plan.one_sided { widening } else { 1.0 }
 }
 
 /// The most latitude and longitude that a distance can span from anywhere in an area.

@@ -11,26 +11,35 @@
 //! far as it can see them, and [`stitch()`] joins the pieces that share a segment. A cluster's label
 //! is its smallest key, so no label depends on the plan.
 //!
+//! A part works through its segments in strips of latitude, which sources have sorted them into. Crowds, and
+//! densities above 3, go to a sweep over a finer grid, and from there to a tree. See `journal/strips.md`.
+//!
 //! Messages pass only between nodes of one cluster, so a malformed one is a bug, and panics.
 
 mod amend;
 mod block;
 mod dbscan;
+mod fields;
 mod grid;
 mod halo;
+mod order;
 mod part;
 mod plan;
+mod scale;
 mod scatter;
 pub(crate) mod sets;
 mod stitch;
+mod strip;
+mod strips;
 mod sweep;
+#[cfg(test)]
+mod tests;
 mod tree;
 mod wire;
 
 pub use amend::amend;
 pub use part::{Clustered, cluster};
 pub use plan::{CellInfo, Plan};
-pub(crate) use scatter::scatter_together;
 pub use scatter::{Routing, scatter};
 pub use stitch::stitch;
 
@@ -41,6 +50,26 @@ pub type Label = u32;
 
 /// The label of noise, and of clusters too small to hold a group.
 pub const NO_LABEL: Label = Label::MAX;
+
+/// The clusters as far as one part can see them.
+struct Pieces {
+    /// What the part owns of each.
+    pieces: Vec<stitch::Piece>,
+    /// By origin, each segment's piece.
+    numbers: Vec<u32>,
+    /// By origin, whether each segment is a core. Empty where clusters are plain components.
+    cores: Vec<bool>,
+}
+
+impl Pieces {
+    /// The number of a segment that is noise, or has been struck.
+    const NONE: u32 = u32::MAX;
+
+    /// Whether a segment's neighbours are all in its cluster or, as borders, could be.
+    fn is_link(&self, origin: usize) -> bool {
+        self.cores.get(origin).is_none_or(|&core| core)
+    }
+}
 
 /// Whether clusters are plain connected components. With a density of 3 or less, every segment
 /// that links two others is a core, so nothing has to be counted.

@@ -1,22 +1,23 @@
 //! A cell owner's side of clustering: one part's pieces, its boundary summary and its labels.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use convoy_core::Settings;
+use fearless_simd::{Level, dispatch};
 
-use super::amend;
-use super::dbscan::Pieces;
-use super::stitch::{Boundary, Piece, Runs};
-use super::wire::{self, Parcel, Tagged};
-use super::{Label, NO_LABEL, Plan, label_of};
+use super::scale::Scale;
+use super::stitch::{Boundary, Runs};
+use super::wire::{self, Parcel, Shared};
+use super::{Label, NO_LABEL, Pieces, Plan, amend, dbscan, is_chained, label_of, strips};
 
 /// One part's clusters, waiting for the labels of those that cross its edges.
 pub struct Clustered {
-    /// Each owned segment's piece, source by source.
+    /// By origin, each segment's piece.
     numbers: Vec<u32>,
-    /// How many of them each source sent.
-    counts: Vec<usize>,
+    /// For each source, the origins that the part owns in each of its parcels.
+    origins: Vec<Vec<Range<u32>>>,
+    owned: usize,
     /// Each piece's label.
     labels: Vec<Label>,
     /// The pieces in the boundary summary, whose labels are yet to come.
@@ -33,100 +34,103 @@ pub fn cluster(
     inputs: &[Bytes],
     amendments: &[Bytes],
 ) -> (Clustered, Bytes) {
+    assert!(part < plan.parts(), "the part is in the plan");
+    assert!(plan.radius_m == settings.radius_m, "sources have sorted by this radius's strips");
+    cluster_at(Level::new(), settings, inputs, amendments)
+}
+
+pub(super) fn cluster_at(
+    level: Level,
+    settings: &Settings,
+    inputs: &[Bytes],
+    amendments: &[Bytes],
+) -> (Clustered, Bytes) {
     assert!(
         [0, inputs.len()].contains(&amendments.len()),
         "each source has an amendment, or none has"
     );
-    assert!(part < plan.parts(), "the part is in the plan");
-    let (mut parcels, mut counts) = (Vec::new(), Vec::<usize>::new());
-    for (source, first) in inputs.iter().enumerate() {
-        let sent = amend::open(first, amendments.get(source).map_or(&[], |bytes| bytes));
-        counts.push(sent.iter().map(Parcel::owned_len).sum());
-        parcels.extend(sent);
+    let mut parcels: Vec<Parcel> = Vec::new();
+    let mut origins = Vec::new();
+    for (source, sent) in inputs.iter().enumerate() {
+        let amendment = amendments.get(source).map_or(&[][..], |bytes| bytes);
+        let opened = amend::open(sent, amendment, parcels.last().map_or(0, Parcel::end));
+        origins.push(opened.iter().map(|parcel| parcel.first..parcel.owned_end()).collect());
+        parcels.extend(opened);
     }
-    let owned: usize = counts.iter().sum();
-    let ghosts: usize = parcels.iter().map(|parcel| parcel.ghosts.len()).sum();
-    let mut segments = Vec::with_capacity(owned + ghosts);
-    parcels.iter().flat_map(|parcel| &parcel.owned).for_each(|class| class.unpack(&mut segments));
-    parcels.iter().for_each(|parcel| parcel.ghosts.unpack(&mut segments));
+    let count = parcels.last().map_or(0, Parcel::end) as usize;
+    let streams = &mut Vec::from_iter(parcels.iter().flat_map(Parcel::streams));
+    let found = if is_chained(settings) {
+        let scale = Scale::new(settings.radius_m);
+        dispatch!(level, simd => strips::components(simd, scale, streams, count))
+    } else {
+        dispatch!(level, simd => dbscan::pieces(simd, settings, streams, count))
+    };
 
-    let found = Pieces::find(settings, &segments);
-    let mut pieces = vec![Piece::EMPTY; found.count];
-    for (tagged, &number) in segments[..owned].iter().zip(&found.numbers) {
-        if let Some(piece) = pieces.get_mut(number as usize) {
-            piece.absorb(Piece { size: 1, key_min: tagged.tag });
-        }
-    }
-    let mut labels: Vec<_> = pieces.iter().map(|&piece| label_of(settings, piece)).collect();
-
-    let (boundary, open) = summarise(settings, &parcels, &segments, &found, &pieces, &mut labels);
+    let mut labels = Vec::from_iter(found.pieces.iter().map(|&piece| label_of(settings, piece)));
+    let (boundary, open) = summarise(&parcels, &found, &mut labels);
     let summary = postcard::to_stdvec(&boundary).expect("a summary has only numbers");
-    let mut numbers = found.numbers;
-    numbers.truncate(owned);
-    (Clustered { numbers, counts, labels, open }, summary.into())
+    let owned = parcels.iter().map(Parcel::owned).sum();
+    (Clustered { numbers: found.numbers, origins, owned, labels, open }, summary.into())
 }
 
 /// The boundary summary, and the numbers of the pieces in it. Until the stitch, each such piece's
 /// label holds its place in the summary.
-fn summarise(
-    settings: &Settings,
-    parcels: &[Parcel],
-    segments: &[Tagged],
-    found: &Pieces,
-    pieces: &[Piece],
-    labels: &mut [Label],
-) -> (Boundary, Vec<u32>) {
-    let (mut open, numbers) = (Vec::new(), &*found.numbers);
-    let mut shared = |index: usize| {
-        let number = numbers[index];
-        let place = (found.is_link(index) && pieces[number as usize].size > 0).then(|| {
-            let place = &mut labels[number as usize];
-            if open.get(*place as usize) != Some(&number) {
-                *place = open.len() as u32;
-                open.push(number);
-            }
-            *place
-        });
-        (&segments[index].segment, place)
-    };
-    let (mut exports, mut imports) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
-    let mut first = 0;
-    for parcel in parcels {
-        for (index, holder) in parcel.exports() {
-            exports.entry(holder).or_default().push(shared(first + index));
+fn summarise(parcels: &[Parcel], found: &Pieces, labels: &mut [Label]) -> (Boundary, Vec<u32>) {
+    let mut open = Vec::new();
+    let mut place_of = |origin: usize| {
+        let number = found.numbers[origin];
+        if !found.is_link(origin) || found.pieces[number as usize].size == 0 {
+            return None;
         }
-        first += parcel.owned_len();
-    }
-    for (index, ghost) in segments.iter().enumerate().skip(first) {
-        imports.entry(ghost.tag).or_default().push(shared(index));
-    }
-    let [exports, imports] = [exports, imports].map(|lists| {
-        lists.into_iter().map(|(part, shared)| (part, Runs::new(settings, &shared))).collect()
-    });
-    let pieces = open.iter().map(|&number| pieces[number as usize]).collect();
+        let place = &mut labels[number as usize];
+        if open.get(*place as usize) != Some(&number) {
+            *place = open.len() as u32;
+            open.push(number);
+        }
+        Some(*place)
+    };
+    let mut runs_of = |list_of: for<'a> fn(&Parcel<'a>) -> &'a [Shared]| {
+        let mut by_part = Vec::<Vec<_>>::new();
+        for parcel in parcels {
+            for &shared in list_of(parcel) {
+                let Some(origin) = parcel.origin_of(shared) else { continue };
+                let part = shared.part as usize;
+                by_part.resize_with(by_part.len().max(part + 1), Vec::new);
+                by_part[part].push((shared.rank, place_of(origin as usize)));
+            }
+        }
+        let lists = (0..).zip(by_part).filter(|(_, list)| !list.is_empty());
+        lists.map(|(part, list)| (part, Runs::new(list))).collect()
+    };
+    let exports = runs_of(|parcel| parcel.exports);
+    let imports = runs_of(|parcel| parcel.imports);
+    let pieces = open.iter().map(|&number| found.pieces[number as usize]).collect();
     (Boundary { pieces, exports, imports }, open)
 }
 
 impl Clustered {
     /// How many segments this part owns.
     pub fn owned(&self) -> usize {
-        self.numbers.len()
+        self.owned
     }
 
     /// Takes this part's reply from [`super::stitch()`], and makes one message for each source.
-    pub fn labels(self, stitched: &[u8]) -> Vec<Bytes> {
-        let Self { mut numbers, counts, mut labels, open } = self;
-        let stitched = wire::decode_labels(stitched);
-        assert_eq!(stitched.len(), open.len(), "the reply is to this part's summary");
-        for (&number, label) in open.iter().zip(stitched) {
+    pub fn labels(self, mut stitched: &[u8]) -> Vec<Bytes> {
+        let Self { numbers, origins, mut labels, open, .. } = self;
+        let mut open_labels = vec![NO_LABEL; open.len()];
+        wire::read_labels(&mut stitched, &mut open_labels);
+        for (&number, label) in open.iter().zip(open_labels) {
             labels[number as usize] = label;
         }
-        for number in &mut numbers {
-            *number = labels.get(*number as usize).copied().unwrap_or(NO_LABEL);
-        }
-        let mut rest = &*numbers;
-        let reply =
-            |&count| wire::encode_labels(rest.split_off(..count).expect("the counts add up"));
-        counts.iter().map(reply).collect()
+        let label_of = |&number: &u32| labels.get(number as usize).copied().unwrap_or(NO_LABEL);
+        let reply = |parcels: Vec<Range<u32>>| {
+            let mut bytes = Vec::new();
+            for Range { start, end } in parcels {
+                let numbers = &numbers[start as usize..end as usize];
+                wire::write_labels(numbers, label_of, &mut bytes);
+            }
+            bytes.into()
+        };
+        origins.into_iter().map(reply).collect()
     }
 }

@@ -5,8 +5,10 @@
 
 use convoy_core::geo::{LAT_E7_MAX, LON_E7_MAX, METRES_PER_E7, cos_lat};
 use convoy_core::{Point, Segment, Settings};
+use fearless_simd::{i32x16, mask32x16, prelude::*};
 use serde::{Deserialize, Serialize};
 
+use super::fields::Points;
 use super::is_chained;
 
 const LAT: usize = 0;
@@ -26,6 +28,7 @@ pub struct Plan {
     nodes: Vec<Node>,
     /// Each part's share of the sample.
     shares: Vec<f32>,
+    pub(super) radius_m: f64,
     /// How far from its mean a segment is copied.
     pub(super) halo_m: f64,
     /// Whether ghosts go only to higher parts: a link needs to be seen from one side alone.
@@ -75,7 +78,8 @@ impl Plan {
         };
         let cell = |part| Node { axis: 0, at_e7: 0, sides: [part; 2] };
         let nodes = (0..parts as u32).map(cell).collect();
-        let mut plan = Self { nodes, shares: Vec::new(), halo_m, one_sided };
+        let mut plan =
+            Self { nodes, shares: Vec::new(), radius_m: settings.radius_m, halo_m, one_sided };
         let mut points: Vec<_> = sample.iter().copied().map(coordinates).collect();
         plan.divide(&mut points, MAP, weights);
         plan.shares.iter_mut().for_each(|count| *count /= sample.len().max(1) as f32);
@@ -165,18 +169,33 @@ impl Plan {
         (best.0 * (1.0 - 0.01 * (1.0 + spread_e7 as f64 * metres_per_e7).ln()), best.1)
     }
 
-    /// The part that owns each segment. They all go down one level at a time, with no branch to
-    /// mispredict and no wait for the one before.
-    pub(super) fn find_owners(&self, segments: &[Segment], owners: &mut [u16]) {
-        owners.fill(self.root() as u16);
-        for _ in 0..self.parts().next_power_of_two().ilog2() {
-            for (owner, segment) in owners.iter_mut().zip(segments) {
-                let node = &self.nodes[usize::from(*owner)];
-                let mean: &[i32; 2] = bytemuck::cast_ref(&segment.mean);
-                let is_high = mean[usize::from(node.axis & 1)] >= node.at_e7;
-                *owner = node.sides[usize::from(is_high)] as u16;
-            }
+    /// The part that owns each of some means, and whether a cut on the way there is within a span of it:
+    /// `spans_e7` has those of latitude and longitude, for a low side and for a high one.
+    #[inline(always)]
+    pub(super) fn find_owners<S: Simd>(
+        &self,
+        means: Points<S>,
+        spans_e7: [Points<S>; 2],
+    ) -> (i32x16<S>, mask32x16<S>) {
+        let simd = means[LAT].simd;
+        let mut owners = i32x16::splat(simd, self.root() as i32);
+        let mut is_near = mask32x16::splat(simd, false);
+        // A cut comes after both its sides.
+        for (number, cut) in self.nodes.iter().enumerate().skip(self.parts()).rev() {
+            let is_here = owners.simd_eq(number as i32);
+            let low = i32x16::splat(simd, cut.sides[0] as i32);
+            let high = i32x16::splat(simd, cut.sides[1] as i32);
+            let (values, low_span, high_span) = match usize::from(cut.axis) {
+                LAT => (means[LAT], spans_e7[0][LAT], spans_e7[1][LAT]),
+                _ => (means[LON], spans_e7[0][LON], spans_e7[1][LON]),
+            };
+            let sides = values.simd_ge(cut.at_e7).select(high, low);
+            owners = is_here.select(sides, owners);
+            is_near |= is_here
+                & (values + low_span).simd_ge(cut.at_e7)
+                & (values - high_span).simd_lt(cut.at_e7);
         }
+        (owners, is_near)
     }
 }
 

@@ -12,6 +12,15 @@ impl Sets {
         Self { parents: (0..members as u32).collect() }
     }
 
+    /// Each member's parent is of its set and no larger, and only a root is its own.
+    pub fn of_parents(parents: Vec<u32>) -> Self {
+        Self { parents }
+    }
+
+    pub fn into_parents(self) -> Vec<u32> {
+        self.parents
+    }
+
     /// For some members in a row, a member of the same set, which is often its root.
     #[inline]
     pub fn parents(&self, first: u32, count: usize) -> &[u32] {

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use convoy_core::{Segment, Settings};
 use serde::{Deserialize, Serialize};
 
+use super::scale::Scale;
 use super::sets::Sets;
-use super::{Label, label_of, lat_span_e7};
+use super::{NO_LABEL, label_of};
 
 /// The segments of one cluster that one part owns.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -22,6 +23,12 @@ pub struct Piece {
 
 impl Piece {
     pub const EMPTY: Self = Self { size: 0, key_min: u32::MAX };
+
+    /// That of one segment. A ghost has no key, and counts for nothing.
+    #[inline]
+    pub fn of(key: u32) -> Self {
+        Self { size: u32::from(key != NO_LABEL), key_min: key }
+    }
 
     #[inline]
     pub fn absorb(&mut self, other: Self) {
@@ -34,20 +41,23 @@ impl Piece {
 #[derive(Serialize, Deserialize)]
 pub struct Runs(Vec<(Option<u32>, u32)>);
 
+/// What shared segments are sorted by, so that near ones come together.
+#[inline]
+pub fn rank(scale: Scale, segment: &Segment) -> u32 {
+    // Each coordinate is cut to a byte that counts columns.
+    let shift = scale.column_bits();
+    let coordinates: [i32; 4] = bytemuck::cast(segment.ends);
+    u32::from_be_bytes(coordinates.map(|e7| (e7 >> shift) as u8))
+}
+
 impl Runs {
-    /// Takes the shared segments, in the order in which they were sent, each with its piece.
-    pub fn new(settings: &Settings, shared: &[(&Segment, Option<u32>)]) -> Self {
-        // Each coordinate is cut to a byte that counts steps of about half the radius.
-        let shift = lat_span_e7(settings.radius_m / 2.0).ilog2();
-        let key = |(index, (segment, _)): (usize, &(&Segment, _))| {
-            let coordinates: [i32; 4] = bytemuck::cast(segment.ends);
-            let place = u32::from_be_bytes(coordinates.map(|e7| (e7 >> shift) as u8));
-            u64::from(place) << 32 | index as u64
-        };
-        let mut keys: Vec<u64> = shared.iter().enumerate().map(key).collect();
-        keys.sort_unstable();
-        let pieces: Vec<_> = keys.iter().map(|&key| shared[key as u32 as usize].1).collect();
-        Self(pieces.chunk_by(PartialEq::eq).map(|run| (run[0], run.len() as u32)).collect())
+    /// Takes the [`rank`] and the piece of each shared segment, in the order in which they were sent.
+    pub fn new(mut shared: Vec<(u32, Option<u32>)>) -> Self {
+        // A hot spot is often one piece, and so one run in any order.
+        if shared.iter().any(|it| it.1 != shared[0].1) {
+            shared.sort_by_key(|it| it.0);
+        }
+        Self(shared.chunk_by(|a, b| a.1 == b.1).map(|run| (run[0].1, run.len() as u32)).collect())
     }
 
     /// Calls `link` for each stretch of segments that has a piece on both sides.
@@ -102,10 +112,12 @@ pub fn stitch(settings: &Settings, boundaries: &[Bytes]) -> Vec<Bytes> {
     for (&number, piece) in numbers.iter().zip(pieces) {
         clusters[number as usize].absorb(piece);
     }
-    let mut labels = numbers.iter().map(|&number| label_of(settings, clusters[number as usize]));
-    let reply = |boundary: &Boundary| {
-        let labels: Vec<Label> = labels.by_ref().take(boundary.pieces.len()).collect();
-        super::wire::encode_labels(&labels)
+    let label_of = |&number: &u32| label_of(settings, clusters[number as usize]);
+    let reply = |(boundary, first): (&Boundary, u32)| {
+        let mut bytes = Vec::new();
+        let numbers = &numbers[first as usize..][..boundary.pieces.len()];
+        super::wire::write_labels(numbers, label_of, &mut bytes);
+        bytes.into()
     };
-    boundaries.iter().map(reply).collect()
+    boundaries.iter().zip(firsts).map(reply).collect()
 }

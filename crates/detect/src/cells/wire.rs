@@ -1,38 +1,44 @@
 //! The messages between sources and cell owners.
 //!
-//! Numbers go in [`crate::blocks`]. A segment is ten such columns, with its start relative to
-//! its mean, its end relative to its start and its key relative to the key before. Over half of a fleet stands still and needs
-//! fewer bits, so a parcel keeps the *calm* segments apart from the rest. Everything is little-endian.
+//! Numbers go in [`crate::blocks`]. A segment is ten such columns, with its start relative to its mean, its end
+//! relative to its start and its key relative to the key before. Over half of a fleet stands still and needs
+//! fewer bits, so a parcel keeps the *calm* segments apart from the rest. Each list of segments is in the order
+//! of their strips, so that an owner unpacks only the strip that it works on. Everything is little-endian.
 
 use std::num::NonZeroU32;
 
 use bytes::{Buf, Bytes};
-use convoy_core::{Point, Segment};
+use convoy_core::Segment;
+use convoy_core::prefetch::{prefetch_far, prefetch_slice};
+use fearless_simd::{i32x16, mask32x16, prelude::*};
 
-use super::amend::Struck;
+use super::fields::{Fields, LANES};
+use super::scale::Scale;
 use super::{Label, NO_LABEL};
 use crate::blocks::{BLOCK_LEN, Column, get_block, put_block};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const COLUMNS: usize = 10;
+const KEY_COLUMN: usize = COLUMNS - 1;
 /// Room for a typical packed segment, with some to spare.
-const SEGMENT_BYTES: usize = 20;
+const SEGMENT_BYTES: usize = 21;
+/// How many segments ahead memory is fetched.
+const PREFETCH_AHEAD: usize = 4 * LANES;
 
-/// A segment with its key or, for a ghost, with the part that owns it.
+/// A segment with a number that its holder knows it by.
 #[derive(Clone, Copy)]
 pub struct Tagged {
     pub segment: Segment,
     pub tag: u32,
 }
 
-/// 0 for a segment that barely moves, and 1 for any other.
+/// The lanes whose segments are not calm.
 #[inline(always)]
-pub fn class_of(&Segment { ends: [start, end], mean, .. }: &Segment) -> usize {
-    const BITS: u32 = 12;
-    let moved = |from: i32, to: i32| to.wrapping_sub(from).wrapping_add(1 << (BITS - 1)) as u32;
-    let step =
-        |from: Point, to: Point| moved(from.lat_e7, to.lat_e7) | moved(from.lon_e7, to.lon_e7);
-    usize::from((step(mean, start) | step(start, end)) >> BITS != 0)
+pub fn are_lively<S: Simd>(Fields { start, end, mean, .. }: &Fields<S>) -> mask32x16<S> {
+    const CALM_E7_MAX: i32 = (1 << 11) - 1;
+    let north = (start[0] - mean[0]).abs().max((end[0] - start[0]).abs());
+    let east = (start[1] - mean[1]).abs().max((end[1] - start[1]).abs());
+    north.max(east).simd_gt(CALM_E7_MAX)
 }
 
 /// A source's keys, as places in an arithmetic series that holds them all.
@@ -43,7 +49,8 @@ pub struct Series {
 }
 
 impl Series {
-    pub const WHOLE: Self = Self { first: 0, step: NonZeroU32::MIN };
+    /// That of ghosts, which have no key. All take its first place.
+    const NONE: Self = Self { first: NO_LABEL, step: NonZeroU32::MIN };
 
     pub fn of(keys: &[u32]) -> Self {
         let mut step = 0;
@@ -53,233 +60,322 @@ impl Series {
                 (step, gap) = (gap, step % gap);
             }
         }
-        NonZeroU32::new(step).map_or(Self::WHOLE, |step| Self { first: keys[0] % step, step })
+        let step = NonZeroU32::new(step).unwrap_or(NonZeroU32::MIN);
+        Self { first: keys.first().map_or(0, |&key| key % step), step }
     }
 }
 
-/// Packs segments as they come.
-struct Packer {
-    columns: [Column; COLUMNS],
-    len: usize,
-    last_tag: u32,
-    bytes: Vec<u8>,
+/// A segment of which there is a ghost, as its owner or the ghost's holder is told of it.
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C, packed)]
+pub struct Shared {
+    /// Its origin in the parcel.
+    pub origin: u32,
+    /// The other of the two parts.
+    pub part: u32,
+    /// What both sort it by in their boundary summaries.
+    pub rank: u32,
 }
 
-impl Packer {
-    fn new(expected: usize) -> Self {
-        let bytes = Vec::with_capacity(expected * SEGMENT_BYTES);
-        Self { columns: [[0; BLOCK_LEN]; COLUMNS], len: 0, last_tag: 0, bytes }
-    }
+/// What one source has for one part. Segments are given by their indexes, in the order of their strips.
+/// A segment's *origin* is its place in the three lists, end to end.
+#[derive(Default)]
+pub struct Contents<'a> {
+    pub calm: &'a [u32],
+    pub lively: &'a [u32],
+    pub ghosts: Vec<u32>,
+    pub exports: Vec<Shared>,
+    pub imports: Vec<Shared>,
+}
 
+impl Contents<'_> {
+    /// The three lists, an import for each ghost, and the exports. Then the keys' series, each list's count
+    /// and length, and the version.
     #[inline(always)]
-    fn push(&mut self, &Segment { ends: [start, end], mean, slack, .. }: &Segment, tag: u32) {
-        let values = [
-            mean.lat_e7,
-            mean.lon_e7,
-            start.lat_e7.wrapping_sub(mean.lat_e7),
-            start.lon_e7.wrapping_sub(mean.lon_e7),
-            end.lat_e7.wrapping_sub(start.lat_e7),
-            end.lon_e7.wrapping_sub(start.lon_e7),
-            slack[0].into(),
-            slack[1].into(),
-            slack[2].into(),
-            tag.wrapping_sub(self.last_tag) as i32,
-        ];
-        for (column, value) in self.columns.iter_mut().zip(values) {
-            column[self.len % BLOCK_LEN] = value;
+    pub fn pack<S: Simd>(
+        &self,
+        simd: S,
+        segments: &[Segment],
+        keys: &[u32],
+        series: Series,
+    ) -> Bytes {
+        let count = self.calm.len() + self.lively.len() + self.ghosts.len();
+        let mut bytes = Vec::with_capacity(
+            count * SEGMENT_BYTES + size_of_val(&*self.imports) + size_of_val(&*self.exports),
+        );
+        let mut trailer = vec![series.first, series.step.get()];
+        for (indexes, keys) in [(self.calm, keys), (self.lively, keys), (&self.ghosts, &[])] {
+            let before = bytes.len();
+            pack_list(simd, segments, keys, series, indexes, &mut bytes);
+            trailer.extend([indexes.len() as u32, (bytes.len() - before) as u32]);
         }
-        (self.len, self.last_tag) = (self.len + 1, tag);
-        if self.len.is_multiple_of(BLOCK_LEN) {
-            self.flush(BLOCK_LEN);
-        }
-    }
-
-    fn flush(&mut self, rows: usize) {
-        self.columns.iter().for_each(|column| put_block(&column[..rows], &mut self.bytes));
-    }
-}
-
-/// Packed segments.
-pub struct Packed<'a> {
-    len: usize,
-    tags: Series,
-    bytes: &'a [u8],
-    /// The places of those that are left out, in order.
-    struck: Vec<usize>,
-}
-
-impl Packed<'_> {
-    pub fn len(&self) -> usize {
-        self.len - self.struck.len()
-    }
-
-    /// Appends the segments to `out`.
-    pub fn unpack(&self, out: &mut Vec<Tagged>) {
-        let (mut bytes, mut columns, mut tag) = (self.bytes, [[0; BLOCK_LEN]; COLUMNS], 0u32);
-        let base = out.len();
-        for first in (0..self.len).step_by(BLOCK_LEN) {
-            let rows = BLOCK_LEN.min(self.len - first);
-            columns.iter_mut().for_each(|column| get_block(&mut bytes, &mut column[..rows]));
-            out.extend((0..rows).map(|row| {
-                let step = |from: Point, column: usize| Point {
-                    lat_e7: from.lat_e7.wrapping_add(columns[column][row]),
-                    lon_e7: from.lon_e7.wrapping_add(columns[column + 1][row]),
-                };
-                let mean = step(Point::default(), 0);
-                let start = step(mean, 2);
-                let slack =
-                    [columns[6][row] as u16, columns[7][row] as u16, columns[8][row] as u16];
-                tag = tag.wrapping_add(columns[9][row] as u32);
-                Tagged {
-                    segment: Segment { ends: [start, step(start, 4)], mean, slack, jumps: 0 },
-                    tag: self.tags.first + tag * self.tags.step.get(),
-                }
-            }));
-        }
-        for (gone, &at) in self.struck.iter().enumerate() {
-            let end = self.struck.get(gone + 1).copied().unwrap_or(self.len);
-            out[base..].copy_within(at + 1..end, at - gone);
-        }
-        out.truncate(base + self.len());
-    }
-}
-
-/// Builds what one source sends to one part.
-pub struct ParcelWriter {
-    keys: Series,
-    /// By class.
-    owned: [Packer; 2],
-    ghosts: Packer,
-    exports: Vec<Export>,
-}
-
-/// An owned segment's index in its class, twice, plus the class; and a part that has a ghost of it.
-type Export = (u32, u32);
-
-impl ParcelWriter {
-    /// `expected` is about how many segments the part will own.
-    pub fn new(keys: Series, expected: usize) -> Self {
-        let owned = [Packer::new(expected), Packer::new(expected / 2)];
-        Self { keys, owned, ghosts: Packer::new(0), exports: Vec::new() }
-    }
-
-    #[inline(always)]
-    pub fn own(&mut self, class: usize, segment: &Segment, key: u32) {
-        self.owned[class].push(segment, key / self.keys.step);
-    }
-
-    /// Notes that `holder` has a ghost of the segment that this part will own next.
-    pub fn export_next(&mut self, class: usize, holder: usize) {
-        self.exports.push(((2 * self.owned[class].len + class) as u32, holder as u32));
-    }
-
-    pub fn haunt(&mut self, segment: &Segment, owner: usize) {
-        self.ghosts.push(segment, owner as u32);
-    }
-
-    /// How many segments of each class the part owns.
-    pub fn sizes(&self) -> [usize; 2] {
-        self.owned.each_ref().map(|class| class.len)
-    }
-
-    /// Both classes, the ghosts and the exports; then the keys' series, the first three sections'
-    /// counts and lengths, and the version.
-    pub fn finish(self) -> Bytes {
-        let Self { keys, owned: [mut calm, mut lively], mut ghosts, exports } = self;
-        let mut trailer = vec![keys.first, keys.step.get()];
-        for packer in [&mut calm, &mut lively, &mut ghosts] {
-            packer.flush(packer.len % BLOCK_LEN);
-            trailer.extend([packer.len as u32, packer.bytes.len() as u32]);
-        }
-        let mut bytes = calm.bytes;
-        bytes.extend_from_slice(&lively.bytes);
-        bytes.extend_from_slice(&ghosts.bytes);
-        bytes.extend_from_slice(&postcard::to_stdvec(&exports).expect("exports are numbers"));
-        trailer.into_iter().for_each(|number| bytes.extend_from_slice(&number.to_le_bytes()));
+        bytes.extend_from_slice(bytemuck::cast_slice(&self.imports));
+        bytes.extend_from_slice(bytemuck::cast_slice(&self.exports));
+        bytes.extend(trailer.into_iter().flat_map(u32::to_le_bytes));
         bytes.push(VERSION);
         bytes.into()
     }
 }
 
+/// `keys` is empty for ghosts.
+#[inline(always)]
+fn pack_list<S: Simd>(
+    simd: S,
+    segments: &[Segment],
+    keys: &[u32],
+    series: Series,
+    indexes: &[u32],
+    out: &mut Vec<u8>,
+) {
+    let mut columns: [Column; COLUMNS] = [[0; BLOCK_LEN]; COLUMNS];
+    let mut last_place = 0;
+    let mut ahead = indexes.iter().skip(PREFETCH_AHEAD);
+    for block in indexes.chunks(BLOCK_LEN) {
+        for (row, indexes) in (0..).step_by(LANES).zip(block.chunks(LANES)) {
+            for &index in ahead.by_ref().take(LANES) {
+                prefetch_far(segments.as_ptr().wrapping_add(index as usize));
+                prefetch_far(keys.as_ptr().wrapping_add(index as usize));
+            }
+            let padded = indexes.try_into().unwrap_or_else(|_| {
+                std::array::from_fn(|lane| indexes[lane.min(indexes.len() - 1)])
+            });
+            let Fields { start, end, mean, slack } = Fields::gather(simd, segments, &padded);
+            let values = [
+                mean[0],
+                mean[1],
+                start[0] - mean[0],
+                start[1] - mean[1],
+                end[0] - start[0],
+                end[1] - start[1],
+                slack[0],
+                slack[1],
+                slack[2],
+            ];
+            for (column, values) in columns.iter_mut().zip(values) {
+                values.store_slice(&mut column[row..][..LANES]);
+            }
+        }
+        if !keys.is_empty() {
+            for (step, &index) in columns[KEY_COLUMN].iter_mut().zip(block) {
+                let place = keys[index as usize] / series.step;
+                *step = place.wrapping_sub(last_place) as i32;
+                last_place = place;
+            }
+        }
+        for column in &columns {
+            put_block(&column[..block.len()], out);
+        }
+    }
+}
+
+/// Unpacked segments.
+#[derive(Default)]
+pub struct Rows {
+    pub segments: Vec<Segment>,
+    /// Those of the last segments. A ghost's key is [`NO_LABEL`].
+    pub keys: Vec<u32>,
+    pub origins: Vec<u32>,
+}
+
+impl Rows {
+    /// Drops the row that is so far from the end, and puts the last in its place.
+    fn swap_remove_back(&mut self, from_end: usize) {
+        self.segments.swap_remove(self.segments.len() - from_end);
+        self.keys.swap_remove(self.keys.len() - from_end);
+        self.origins.swap_remove(self.origins.len() - from_end);
+    }
+}
+
+/// Unpacks one list of a parcel, a block at a time.
+pub struct Stream<'a> {
+    bytes: &'a [u8],
+    series: Series,
+    last_place: u32,
+    /// The origins of the next segment, and of the one after the last.
+    next: u32,
+    end: u32,
+    /// The origins from `next` on that are left out, in order.
+    struck: &'a [u32],
+    /// The block in hand, and how much of it has been read.
+    segments: Vec<Segment>,
+    keys: Vec<u32>,
+    read: usize,
+}
+
+impl Stream<'_> {
+    /// The strip that follows a stream's last.
+    pub const END: i32 = i32::MAX;
+
+    /// Appends the segments of the strips below `limit`, and gives the next one's strip.
+    #[inline(always)]
+    pub fn read_below<S: Simd>(
+        &mut self,
+        simd: S,
+        scale: Scale,
+        limit: i32,
+        out: &mut Rows,
+    ) -> i32 {
+        while self.next < self.end {
+            if self.read == self.keys.len() {
+                simd.vectorize(
+                    #[inline(always)]
+                    || self.unpack_block(simd),
+                );
+            }
+            let rest = &self.segments[self.read..self.keys.len()];
+            let count = rest.partition_point(|it| scale.strip_of(it.mean.lat_e7) < limit);
+            out.segments.extend_from_slice(&rest[..count]);
+            out.keys.extend_from_slice(&self.keys[self.read..][..count]);
+            out.origins.extend(self.next..self.next + count as u32);
+            self.read += count;
+            self.next += count as u32;
+            let struck = self.struck.iter().take_while(|&&origin| origin < self.next).count();
+            let struck = self.struck.split_off(..struck).expect("they have been counted");
+            for (removed, &origin) in struck.iter().rev().enumerate() {
+                out.swap_remove_back((self.next - origin) as usize - removed);
+            }
+            if let Some(segment) = rest.get(count) {
+                return scale.strip_of(segment.mean.lat_e7);
+            }
+        }
+        Self::END
+    }
+
+    #[inline(always)]
+    fn unpack_block<S: Simd>(&mut self, simd: S) {
+        let rows = BLOCK_LEN.min((self.end - self.next) as usize);
+        let mut columns: [Column; COLUMNS] = [[0; BLOCK_LEN]; COLUMNS];
+        let bytes_before = self.bytes.len();
+        for column in &mut columns {
+            get_block(&mut self.bytes, &mut column[..rows]);
+        }
+        // The processor cannot follow so many streams by itself.
+        prefetch_slice(&self.bytes[..self.bytes.len().min(bytes_before - self.bytes.len())]);
+        self.segments.resize(rows.next_multiple_of(LANES), Segment::default());
+        for (row, segments) in (0..).step_by(LANES).zip(self.segments.as_chunks_mut().0) {
+            let mut values = [i32x16::splat(simd, 0); KEY_COLUMN];
+            for (values, column) in values.iter_mut().zip(&columns) {
+                *values = i32x16::from_slice(simd, &column[row..][..LANES]);
+            }
+            let mean = [values[0], values[1]];
+            let start = [mean[0] + values[2], mean[1] + values[3]];
+            let end = [start[0] + values[4], start[1] + values[5]];
+            Fields { start, end, mean, slack: [values[6], values[7], values[8]] }.store(segments);
+        }
+        let (Series { first, step }, mut place) = (self.series, self.last_place);
+        self.keys.resize(rows, 0);
+        for (key, &more) in self.keys.iter_mut().zip(&columns[KEY_COLUMN]) {
+            place = place.wrapping_add(more as u32);
+            *key = first + place * step.get();
+        }
+        self.last_place = place;
+        self.read = 0;
+    }
+}
+
 /// What one source sent to one part.
 pub struct Parcel<'a> {
-    /// By class.
-    pub owned: [Packed<'a>; 2],
-    pub ghosts: Packed<'a>,
-    exports: &'a [u8],
+    series: Series,
+    /// The count and the bytes of the calm segments, of the lively ones and of the ghosts.
+    lists: [(u32, &'a [u8]); 3],
+    /// Added to each origin, which so becomes one among all of a part's parcels.
+    pub first: u32,
+    /// The origins that are left out, in order.
+    struck: Vec<u32>,
+    /// As they were sent.
+    pub exports: &'a [Shared],
+    pub imports: &'a [Shared],
 }
 
 impl<'a> Parcel<'a> {
-    pub fn open(bytes: &'a [u8]) -> Self {
+    /// `struck` are the origins in it to leave out, in order.
+    pub fn open(bytes: &'a [u8], first: u32, mut struck: Vec<u32>) -> Self {
         assert_eq!(bytes.last(), Some(&VERSION), "a parcel of this version");
         let (mut rest, mut trailer) = bytes.split_at(bytes.len() - size_of::<[u32; 8]>() - 1);
-        let (first, step) = (trailer.get_u32_le(), trailer.get_u32_le());
-        let keys = Series { first, step: step.try_into().expect("a step is not 0") };
-        let mut section = |tags| {
-            let (len, length) = (trailer.get_u32_le() as usize, trailer.get_u32_le() as usize);
-            Packed {
-                len,
-                tags,
-                bytes: rest.split_off(..length).expect("a whole parcel"),
-                struck: Vec::new(),
+        let first_key = trailer.get_u32_le();
+        let step = trailer.get_u32_le().try_into().expect("a step is not 0");
+        let lists = [(); 3].map(|()| {
+            let count = trailer.get_u32_le();
+            (count, rest.split_off(..trailer.get_u32_le() as usize).expect("a whole parcel"))
+        });
+        let (imports, exports) = bytemuck::cast_slice(rest).split_at(lists[2].0 as usize);
+        struck.iter_mut().for_each(|origin| *origin += first);
+        Self { series: Series { first: first_key, step }, lists, first, struck, exports, imports }
+    }
+
+    /// The origin after the segments that the part owns, even if they are struck.
+    pub fn owned_end(&self) -> u32 {
+        self.first + self.lists[0].0 + self.lists[1].0
+    }
+
+    pub fn end(&self) -> u32 {
+        self.owned_end() + self.lists[2].0
+    }
+
+    /// How many segments the part owns, without the struck ones.
+    pub fn owned(&self) -> usize {
+        let end = self.owned_end();
+        (end - self.first) as usize - self.struck.partition_point(|&origin| origin < end)
+    }
+
+    /// The origin of one of its exports or imports, unless that is struck.
+    #[inline]
+    pub fn origin_of(&self, shared: Shared) -> Option<u32> {
+        Some(self.first + shared.origin).filter(|origin| self.struck.binary_search(origin).is_err())
+    }
+
+    /// One for each list that is not empty.
+    pub fn streams(&self) -> impl Iterator<Item = Stream<'_>> {
+        let mut end = self.first;
+        let lists = self.lists.into_iter().zip([self.series, self.series, Series::NONE]);
+        lists.filter(|((count, _), _)| *count > 0).map(move |((count, bytes), series)| {
+            let next = end;
+            end += count;
+            Stream {
+                bytes,
+                series,
+                last_place: 0,
+                next,
+                end,
+                struck: &self.struck[self.struck.partition_point(|&origin| origin < next)..],
+                segments: Vec::new(),
+                keys: Vec::new(),
+                read: 0,
             }
-        };
-        Self {
-            owned: [section(keys), section(keys)],
-            ghosts: section(Series::WHOLE),
-            exports: rest,
-        }
-    }
-
-    pub fn without(mut self, struck: Struck) -> Self {
-        [self.owned[0].struck, self.owned[1].struck, self.ghosts.struck] = struck;
-        self
-    }
-
-    pub fn owned_len(&self) -> usize {
-        self.owned[0].len() + self.owned[1].len()
-    }
-
-    /// The index of an owned segment among both classes, and a part that has a ghost of it.
-    pub fn exports(&self) -> impl Iterator<Item = (usize, u32)> {
-        let exports: Vec<Export> = postcard::from_bytes(self.exports).expect("a list of exports");
-        exports.into_iter().filter_map(|(place, holder)| {
-            let (class, at) = (place as usize % 2, place as usize / 2);
-            let gone = self.owned[class].struck.binary_search(&at).err()?;
-            Some((class * self.owned[0].len() + at - gone, holder))
         })
     }
 }
 
-/// The count, one bit for each label that is not [`NO_LABEL`], and those labels in blocks.
-pub fn encode_labels(labels: &[Label]) -> Bytes {
-    let mut bytes = Vec::with_capacity(3 * labels.len() + 4);
-    bytes.extend_from_slice(&(labels.len() as u32).to_le_bytes());
-    let (mut present, mut count) = (vec![0; labels.len()], 0);
-    for chunk in labels.chunks(64) {
-        let mut bits = 0;
-        for (bit, &label) in chunk.iter().enumerate() {
-            present[count] = label as i32;
+/// Appends their count, one bit for each label that is not [`NO_LABEL`], and those labels in blocks.
+pub fn write_labels<T>(items: &[T], label_of: impl Fn(&T) -> Label, out: &mut Vec<u8>) {
+    out.reserve(2 * items.len() + 4);
+    out.extend_from_slice(&(items.len() as u32).to_le_bytes());
+    let mut present = Vec::with_capacity(items.len() + 64);
+    for items in items.chunks(64) {
+        let (mut labels, mut count, mut bits) = ([0; 64], 0, 0);
+        for (bit, item) in items.iter().enumerate() {
+            let label = label_of(item);
+            labels[count % 64] = label as i32;
             count += usize::from(label != NO_LABEL);
             bits |= u64::from(label != NO_LABEL) << bit;
         }
-        bytes.extend_from_slice(&bits.to_le_bytes());
+        present.extend_from_slice(&labels[..count]);
+        out.extend_from_slice(&bits.to_le_bytes());
     }
-    present[..count].chunks(BLOCK_LEN).for_each(|block| put_block(block, &mut bytes));
-    bytes.into()
+    present.chunks(BLOCK_LEN).for_each(|block| put_block(block, out));
 }
 
-pub fn decode_labels(mut bytes: &[u8]) -> Vec<Label> {
-    let len = bytes.get_u32_le() as usize;
-    let words: Vec<u64> = (0..len.div_ceil(64)).map(|_| bytes.get_u64_le()).collect();
+/// Reads as many labels as there is room for, which must be all, over those that are [`NO_LABEL`].
+pub fn read_labels(bytes: &mut &[u8], labels: &mut [Label]) {
+    assert_eq!(bytes.get_u32_le() as usize, labels.len(), "a label for each that was asked");
+    let words = Vec::from_iter((0..labels.len().div_ceil(64)).map(|_| bytes.get_u64_le()));
     let mut present = vec![0; words.iter().map(|word| word.count_ones() as usize).sum()];
-    present.chunks_mut(BLOCK_LEN).for_each(|block| get_block(&mut bytes, block));
-    let (mut labels, mut present) = (vec![NO_LABEL; len], present.into_iter());
+    present.chunks_mut(BLOCK_LEN).for_each(|block| get_block(bytes, block));
+    let mut present = present.into_iter();
     for (chunk, mut bits) in labels.chunks_mut(64).zip(words) {
         for label in present.by_ref().take(bits.count_ones() as usize) {
             chunk[bits.trailing_zeros() as usize] = label as Label;
             bits &= bits - 1;
         }
     }
-    labels
 }
