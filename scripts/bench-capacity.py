@@ -14,7 +14,8 @@ It exits with 0 if the fleet holds: every alert came within 2 s of its close, no
 a second before its close was late or given up, and the checks of `convoy bench` passed. It exits
 with 1 if not, and with 2 if it could not measure. The route model needs --warm-up-s 1800 to grow.
 
-It needs Linux and 8 cores, and takes 9 minutes.
+It needs Linux and 8 cores, and takes 9 minutes. With --trace, which also needs `perf` and root,
+`scripts/bench-time.py` can then say where the time went.
 """
 
 import argparse
@@ -41,6 +42,8 @@ CLOSE_S = 5
 ALERT_MS_MAX = 2000
 OUTAGE_S = 40
 MIB = 1 << 20
+# A profile ends so long after the kill.
+TRACE_AFTER_KILL_S = 30
 
 
 def parse_options() -> argparse.Namespace:
@@ -70,7 +73,10 @@ def parse_options() -> argparse.Namespace:
     add("--node-flags", type=shlex.split, default=[], metavar="=FLAGS")
     add("--bench-flags", type=shlex.split, default=[], metavar="=FLAGS")
     add("--keep", type=Path, help="copy the logs and the report to this folder")
+    add("--trace", action="store_true", help="also keep stages' times and a profile")
     options = parser.parse_args()
+    if options.trace and not options.keep:
+        parser.error("--trace needs --keep")
     if options.healthy_s <= 0 or options.back_s <= 0:
         parser.error("--healthy-s and --back-s must be above 0")
     options.generator = options.generator or options.convoy
@@ -163,6 +169,8 @@ class Cluster:
             "peer-listen": self.seeds[node],
             "seeds": ",".join(self.seeds),
         }
+        if options.trace:
+            flags |= {"log": "info,convoy_node::slice=debug", "log-format": "json"}
         command = [options.convoy, "node", *as_flags(flags), *options.node_flags]
         cores = self.cores[node * options.pin : (node + 1) * options.pin]
         self.running[node] = self.spawn(f"node-{node}", cores, command)
@@ -257,6 +265,23 @@ class Run:
         command += ["--post"] * options.post + options.bench_flags
         return cluster.spawn("bench", cluster.spare_cores, command)
 
+    def start_profile(self) -> subprocess.Popen[bytes]:
+        """Samples the nodes' cores, idle ones too, and notes each fsync."""
+        cluster, pin = self.cluster, self.options.pin
+        cores = [cluster.cores[node * pin : (node + 1) * pin] for node in NODES]
+        pids = [cluster.running[node].pid for node in NODES]
+        timetable = {"cores": cores, "pids": pids, "warm": self.warm}
+        timetable |= {"trouble": self.trouble, "kill_close": self.close}
+        timetable["booted"] = time.time() - time.monotonic()
+        (cluster.folder / "timetable.json").write_text(json.dumps(timetable))
+        span_s = min(self.close + TRACE_AFTER_KILL_S, self.end) - time.time()
+        command = ["perf", "record", "--clockid=CLOCK_MONOTONIC", "--no-buildid-cache"]
+        command += ["--cpu", ",".join(str(core) for own in cores for core in own)]
+        command += ["--event=cpu-clock/period=2000000,call-graph=fp/"]
+        command += ["--event=syscalls:sys_enter_fdatasync,syscalls:sys_exit_fdatasync"]
+        command += [f"--output={cluster.folder}/perf.data", "sleep", str(span_s)]
+        return cluster.spawn("perf", cluster.spare_cores, command)
+
     def play(self) -> list[Phase]:
         """Returns the phases, the healthy one first, once the load has ended."""
         cluster, load = self.cluster, self.start_load()
@@ -264,6 +289,7 @@ class Run:
         if load.poll() is not None:
             raise RuntimeError("`bench` did not start")
         cluster.watch("warm-up", self.warm)
+        profile = self.start_profile() if self.options.trace else None
         phases = [cluster.watch("healthy", self.trouble)]
         if self.backlog:
             phases.append(cluster.watch("outage", self.trouble + OUTAGE_S))
@@ -272,6 +298,8 @@ class Run:
         if time.time() < self.end:
             phases.append(cluster.watch("after", self.end))
         load.wait(timeout=240)
+        if profile and profile.wait(timeout=60):
+            raise RuntimeError("`perf` failed")
         return phases
 
     def kill_coordinator(self) -> list[Phase]:
