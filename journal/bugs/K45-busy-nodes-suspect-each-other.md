@@ -1,6 +1,6 @@
 # K45: nodes that are short of CPU take each other for dead, in a loop
 
-State: open. The fix of `260ebc48` was undone: with it, `slow-loss` twice stalled ingest for over 3 s, against 1.2 s without. Its code is in [a patch](../experiments/slack-and-intake.patch).
+State: [fixed from five nodes on](late-peers-are-taken-for-dead.md#the-loop-removed-from-five-nodes-on), by a part of what is described here. The fix of `260ebc48` was undone: with it, `slow-loss` twice stalled ingest for over 3 s, against 1.2 s without. Its code is in [a patch](../experiments/slack-and-intake.patch).
 
 It includes H2, H10, U6, T10 and T11. [The earlier attempts](late-peers-are-taken-for-dead.md) have a file of their own.
 

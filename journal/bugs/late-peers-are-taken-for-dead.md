@@ -1,6 +1,6 @@
 # A cluster that is short of CPU takes its peers for dead, again and again
 
-State: open. The fix of `260ebc48` was undone: with it, `slow-loss` twice stalled ingest for over 3 s, against 1.2 s without. Its code is in [a patch](../experiments/slack-and-intake.patch).
+State: [fixed from five nodes on](#the-loop-removed-from-five-nodes-on). An earlier fix, `260ebc48`, was undone: with it, `slow-loss` twice stalled ingest for over 3 s, against 1.2 s without.
 
 **Found by** the scenario `one-stays-off-30` on four busy cores: no alerts in 90 s after the power loss. One node marked a peer down 434 times, while the round trip to its nearest peer reached 1.3 s.
 
@@ -62,3 +62,23 @@ In its one run, on twelve shared cores at a load of about 80, alerts resumed aft
 Only its first two parts have passed the simulation's tests.
 
 **Next.** Time it against the present code on a quiet machine, with the `slow-*` scenarios. Try giving every peer `Leeway` for a node's first seconds: most false deaths came within 2 s of the start.
+
+## The loop, removed from five nodes on
+
+`five-copies-30` failed once in CI, with an alert after 13 s. Its nodes and their proxy need 3.5 cores at rest, so four cores show the loop at will: both of two seeds collapsed before any fault, while the copies were being added, and stood still until they were ended.
+One logged about 1,000 false deaths and 300 to 500 detours in its worst 10 s. In a profile of that collapse, searches for leaders, detours and rousing were the largest callers.
+
+**The loop** is that each limit which runs out makes messages, and each message makes the next answer later. `Leeway` is for one pair of nodes, after two false deaths, so thirty nodes need 1,700 of them before it holds.
+
+**Fix.** The slack of [K45's undone fix](K45-busy-nodes-suspect-each-other.md) is back, in `node/src/base/slack.rs`, with these changes.
+
+- A silent peer's connections are closed, as before. We infer that keeping them is what stalled `slow-loss`: a new connection gets round TCP's long waits. That was not tested by itself.
+- Clusters of up to four nodes have no slack, so the `slow-*` scenarios run as they did. Counting a node's peers instead **failed**: of six nodes, some share logs with only two or three.
+- The slack is three times the lateness, and at most 2 s. With twice, the simulation still had 6 changes of coordinator in ten stalls, since rarer pulses meet only a part of each stall.
+- Pings grow rarer with the slack. A search for a shard's leader pauses for 2 ms a node, up to 100 ms, where it had asked every holder each 15 ms.
+
+On the same four cores, with the factor still two, the scenario passed in its one run: the slowest alert took 1.1 s, and the longest stall 1.2 s.
+
+**Tests.** In the simulation's `full/busy.rs`, `elections_stop_while_all_nodes_are_late…` had 9 changes of coordinator without the slack, and `nodes_whose_work_only_just_fits…` an alert after 18 s.
+
+**Cost.** A machine that fails within seconds of a spell in which most nodes were late is replaced up to 2 s later.

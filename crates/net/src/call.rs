@@ -52,6 +52,9 @@ pub trait Network: Send + Sync + 'static {
     /// is asked of the peer, and [`Duration::MAX`] once calls to it fail.
     fn silence(&self, peer: &str) -> Duration;
 
+    /// From now on, bears this much more silence of every peer before its calls fail.
+    fn set_slack(&self, slack: Duration);
+
     /// Names each peer whose connection breaks from now on, as when its process ends. That is only a hint,
     /// but it comes although nothing is asked of the peer.
     fn hang_ups(&self) -> broadcast::Receiver<Address>;

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -61,6 +61,10 @@ impl Timing {
     pub(crate) fn tick(&self) -> Duration {
         (self.silence / TICKS_PER_SILENCE).max(Duration::from_millis(1))
     }
+
+    pub(crate) fn ticks_in(&self, span: Duration) -> u32 {
+        span.div_duration_f64(self.tick()) as u32
+    }
 }
 
 /// Opens a port on the current runtime, with a long queue for bursts of connections.
@@ -75,6 +79,7 @@ pub fn listen(at: SocketAddr) -> io::Result<TcpListener> {
 pub struct Shared {
     pub keys: Option<NodeKeys>,
     pub timing: Timing,
+    pub slack_ticks: AtomicU32,
     pub runtime: Handle,
     pub stopped: CancellationToken,
     pub started: Instant,
@@ -128,6 +133,7 @@ impl TcpNetwork {
             shared: Arc::new(Shared {
                 keys,
                 timing,
+                slack_ticks: AtomicU32::new(0),
                 runtime,
                 stopped,
                 started: Instant::now(),
@@ -221,6 +227,10 @@ impl Network for TcpNetwork {
 
     fn silence(&self, peer: &str) -> Duration {
         self.peers.lock().get(peer).map_or(Duration::ZERO, |peer| peer.silence())
+    }
+
+    fn set_slack(&self, slack: Duration) {
+        self.shared.slack_ticks.store(self.shared.timing.ticks_in(slack), Relaxed);
     }
 
     fn hang_ups(&self) -> broadcast::Receiver<Address> {

@@ -174,11 +174,7 @@ impl Peer {
     }
 
     pub fn note_round_trip(&self, took: Duration) {
-        self.distance_ticks.fetch_min(self.ticks_in(took), Relaxed);
-    }
-
-    fn ticks_in(&self, span: Duration) -> u32 {
-        span.div_duration_f64(self.shared.timing.tick()) as u32
+        self.distance_ticks.fetch_min(self.shared.timing.ticks_in(took), Relaxed);
     }
 
     pub fn is_refusing(&self) -> bool {
@@ -249,14 +245,17 @@ impl Peer {
             self.shared.next_tick().await;
             let own_ticks = own.tick(link.meter.reads.load(Relaxed));
             let leeway = self.state.lock().leeway.ticks(Instant::now());
-            let ticks_max = TICKS_PER_SILENCE + self.distance_ticks.load(Relaxed).max(leeway);
+            let slack = self.shared.slack_ticks.load(Relaxed);
+            let distance = self.distance_ticks.load(Relaxed);
+            let ticks_max = TICKS_PER_SILENCE + distance.max(leeway).max(slack);
             if self.tick(&mut any) >= ticks_max {
                 return Some(End::Down(format!("silent for {} ms", timing.silence.as_millis())));
             }
-            if own_ticks >= STUCK_TICKS_MAX {
+            if own_ticks >= STUCK_TICKS_MAX + slack {
                 return Some(End::Closed("the connection is stuck".into()));
             }
-            if own_ticks > 0 && own_ticks.is_multiple_of(TICKS_PER_PING) {
+            // Where all answers are late, pings and their acknowledgements are half of the messages.
+            if own_ticks > 0 && own_ticks.is_multiple_of(TICKS_PER_PING + slack / 2) {
                 // This one may still be in its handshake.
                 self.state.lock().links.iter().flatten().for_each(|link| link.outbox.ping());
             }
@@ -301,7 +300,7 @@ impl Peer {
                     match timeout(tick * PROBE_TICKS_MAX, greeted).await {
                         Ok(Ok(stream)) => {
                             tracing::info!(peer = self.address, "peer is up");
-                            self.distance_ticks.store(self.ticks_in(began.elapsed()), Relaxed);
+                            self.distance_ticks.store(self.shared.timing.ticks_in(began.elapsed()), Relaxed);
                             let state = &mut *self.state.lock();
                             state.links[Lane::Quick as usize] = Some(link.clone());
                             state.down = None;

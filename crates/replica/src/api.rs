@@ -109,6 +109,15 @@ impl Timing {
     pub fn with_silence(silence: Duration) -> Self {
         Self { heartbeat: silence / 5, silence, stagger: silence / 15 }
     }
+
+    pub(crate) fn with_slack(self, slack: Duration) -> Self {
+        let more = Self::with_silence(slack);
+        Self {
+            silence: self.silence + more.silence,
+            stagger: self.stagger + more.stagger,
+            heartbeat: self.heartbeat + more.heartbeat,
+        }
+    }
 }
 
 impl Default for Timing {

@@ -22,6 +22,8 @@ pub(crate) struct Engine {
     pub store: Arc<Store>,
     pub network: Arc<dyn Network>,
     pub timing: Timing,
+    /// What is added to the silence that groups bear.
+    pub slack: Mutex<Duration>,
     pub replicas: Mutex<BTreeMap<GroupId, Arc<Replica>>>,
     /// Tells the loop that some group may have something to do.
     pub wake: Arc<Notify>,
@@ -38,8 +40,8 @@ type Envelopes = BTreeMap<NodeId, (Arc<Replica>, Address, Vec<Message>)>;
 
 impl Engine {
     pub fn new(store: Arc<Store>, network: Arc<dyn Network>, timing: Timing) -> Self {
-        let (replicas, wake, is_reluctant, may_rest, synced) = Default::default();
-        Self { store, network, timing, replicas, wake, is_reluctant, may_rest, synced }
+        let (slack, replicas, wake, is_reluctant, may_rest, synced) = Default::default();
+        Self { store, network, timing, slack, replicas, wake, is_reluctant, may_rest, synced }
     }
 
     pub fn replica(&self, group: GroupId) -> Option<Arc<Replica>> {
@@ -59,18 +61,19 @@ impl Engine {
             // Whatever else is ready to run may have more for this turn.
             tokio::task::yield_now().await;
             let now = Instant::now();
+            let slack = *self.slack.lock();
+            let timing = self.timing.with_slack(slack);
             let late = now.checked_duration_since(next_tick);
             if late.is_some() {
-                next_tick = now + self.timing.heartbeat;
+                next_tick = now + timing.heartbeat;
             }
             let tick = late.map(|late| late.saturating_sub(self.timing.stagger));
             let is_rest_over = now >= rest_ends;
             if is_rest_over {
                 rest_ends = self.store.next_multiple(REST_PERIOD);
             }
-            let (due, is_still) = self.turn(&mut syncs, tick, is_rest_over, now);
-            next_tick =
-                if is_still { rest_ends } else { next_tick.min(now + self.timing.heartbeat) };
+            let (due, is_still) = self.turn(&mut syncs, tick, slack, is_rest_over, now);
+            next_tick = if is_still { rest_ends } else { next_tick.min(now + timing.heartbeat) };
             let due = due.into_iter().fold(next_tick.min(rest_ends), Instant::min);
             if due != timer.deadline() {
                 timer.as_mut().reset(due);
@@ -84,6 +87,7 @@ impl Engine {
         &self,
         syncs: &mut u64,
         tick: Option<Duration>,
+        slack: Duration,
         is_rest_over: bool,
         now: Instant,
     ) -> (Option<Instant>, bool) {
@@ -98,6 +102,7 @@ impl Engine {
             if replica.context.stop.is_cancelled() {
                 continue;
             }
+            group.set_slack(self.timing, slack, now);
             if let Some(lost) = tick {
                 group.tick(now, lost, |peer| self.network.silence(peer) == Duration::MAX);
             }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use convoy_net::{Address, Network};
 use parking_lot::{Mutex, RwLock};
@@ -170,6 +171,11 @@ impl Host {
     /// Says whether this node would make a poor leader. It then stands for election after the others.
     pub fn set_reluctant(&self, is_reluctant: bool) {
         self.engine.is_reluctant.store(is_reluctant, Ordering::Relaxed);
+    }
+
+    /// Has leaders and followers bear this much more of each other's silence.
+    pub fn set_slack(&self, slack: Duration) {
+        *self.engine.slack.lock() = slack;
     }
 
     /// Says whether the groups that this node leads may rest while they have nothing to replicate.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use convoy_core::{Millis, Settings};
 use convoy_node::{Compute, Env, Founding, Gauges, HistoryLimits, Node, NodeConfig, RemoteStore};
-use convoy_replica::sim::{DiskImage, SimDisk, SimNet};
+use convoy_replica::sim::{DiskImage, Processor, SimDisk, SimNet};
 use convoy_service::{CLUSTER_VERSIONS, Charter, ClusterStatus, Order, Service, ServiceError};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -42,6 +42,7 @@ pub struct Server {
     pub disk_free_bytes: Arc<AtomicU64>,
     /// How long each piece of work waits for a processor.
     pub job_delay: Arc<Mutex<Duration>>,
+    processor: Arc<Mutex<Option<Processor>>>,
     /// The store that its next node is given in place of the cluster's.
     pub other_store: Mutex<Option<RemoteStore>>,
     pub lacks_store: AtomicBool,
@@ -172,6 +173,7 @@ impl Cluster {
             disk_nearly_full: Arc::default(),
             disk_free_bytes: Arc::new(AtomicU64::new(1 << 39)),
             job_delay: Arc::default(),
+            processor: Arc::default(),
             other_store: Mutex::default(),
             lacks_store: false.into(),
             is_next: false.into(),
@@ -266,7 +268,10 @@ impl Cluster {
             (self.began, server.clock_error_ms.clone(), server.disk_nearly_full.clone());
         let (job_delay, memory_bytes) = (server.job_delay.clone(), server.memory_bytes.clone());
         let free_bytes = server.disk_free_bytes.clone();
-        let compute = Compute::inline(move || *job_delay.lock());
+        let processor = server.processor.clone();
+        let compute = Compute::inline(move || {
+            *job_delay.lock() + processor.lock().as_ref().map_or(Duration::ZERO, Processor::run_job)
+        });
         let env = Env {
             disk: disk.mount(),
             network: self.net.attach(calling_from),
@@ -327,6 +332,14 @@ impl Cluster {
             assert!(doomed.load(Relaxed), "a node has stopped by itself: {cause}");
         });
         *server.node.lock() = Some((node, AbortOnDropHandle::new(watch)));
+    }
+
+    /// From now on, all nodes' messages and jobs wait for this one processor.
+    pub fn share(&self, processor: &Processor) {
+        for server in &self.servers {
+            self.net.set_processor(&server.address, processor.clone());
+            *server.processor.lock() = Some(processor.clone());
+        }
     }
 
     /// Makes a disk fail in the middle of its work, a few changes from now.

@@ -110,11 +110,11 @@ impl BaseNode {
     /// Runs beside a direct call, and returns if that had better be made again by a detour.
     pub(crate) async fn until_bypassed(&self, peer: &str) {
         loop {
-            sleep(self.config.silence / 3).await;
+            sleep(self.silence_max() / 3).await;
             if !self.is_up(peer) {
                 self.rouse_followers_of(peer);
             }
-            sleep(self.config.silence * 2 / 3).await;
+            sleep(self.silence_max() * 2 / 3).await;
             if self.detour(peer).is_some() {
                 return;
             }
@@ -135,7 +135,7 @@ async fn watch(node: Arc<BaseNode>, peer: Address) {
         }
         let is_needed = matches!(found, Way::Round(_));
         node.detours.0.lock().entry(peer.clone()).or_default().way = found;
-        sleep(node.config.silence).await;
+        sleep(node.silence_max()).await;
         let mut watches = node.detours.0.lock();
         let is_doubted =
             watches.get_mut(&peer).is_some_and(|it| std::mem::take(&mut it.is_doubted));
@@ -148,7 +148,7 @@ async fn watch(node: Arc<BaseNode>, peer: Address) {
 
 /// A detour, if it is prompt and the link takes over twice as long and a silence more.
 async fn look(node: &BaseNode, peer: &str, round: usize) -> Way {
-    let (asked, silence) = (Instant::now(), node.config.silence);
+    let (asked, silence) = (Instant::now(), node.silence_max());
     let mut direct = pin!(node.call_by(None, peer, &Pulse, Bytes::new()));
     let early = timeout(silence / 2, &mut direct).await;
     let nearest = node.peers.nearest_and_lags().0;
@@ -184,7 +184,7 @@ async fn find(node: &BaseNode, peer: &str, round: usize) -> Option<(Detour, Dura
     ways.rotate_left(first);
     ways.truncate(GO_BETWEENS);
     // A detour makes two round trips, which between distant sites take longer than a silence.
-    let patience = node.config.silence + 2 * node.peers.nearest_and_lags().0;
+    let patience = node.silence_max() + 2 * node.peers.nearest_and_lags().0;
     for ways in [Vec::from_iter(node.detour(peer)), ways] {
         let asked = Instant::now();
         let try_way = |way: Detour| {

@@ -58,6 +58,8 @@ pub struct Sample {
     pub cpu: Duration,
     /// How many nodes it coordinates.
     pub crowd: u32,
+    /// So much lag is the [whole cluster's](super::slack), and falls on each node in turn.
+    pub slack: Duration,
 }
 
 #[derive(Default)]
@@ -95,7 +97,7 @@ impl Lag {
         };
         // With a single peer left, that one would get all the work.
         let lags = peers.len() > 1
-            && exceeds_distance(self.latest, sample.round_trip)
+            && exceeds_distance(self.latest.saturating_sub(sample.slack), sample.round_trip)
             && stands_out(self.latest, peers);
         self.evidence = match lags {
             true => (self.evidence + span / proofs).min(PROOF),

@@ -25,6 +25,8 @@ pub enum PeerState {
 pub struct Signs {
     /// As [`convoy_net::Network::silence`] gives it.
     pub silence: Duration,
+    /// So much lateness is the [whole cluster's](super::slack).
+    pub slack: Duration,
     /// The round trip of its last pulse. Only peers that share a log have pulses.
     pub last_round_trip: Duration,
     /// How long the present pulse has been under way.
@@ -42,8 +44,8 @@ impl Signs {
             PeerState::Down
         } else if self.says_it_is_slow
             || self.lags_by_every_way
-            || self.silence >= OVERDUE + self.last_round_trip.min(DISTANCE_MAX)
-            || (exceeds_distance(round_trip, round_trip)
+            || self.silence >= OVERDUE + self.slack + self.last_round_trip.min(DISTANCE_MAX)
+            || (exceeds_distance(round_trip.saturating_sub(self.slack), round_trip)
                 && stands_out(round_trip, self.others_round_trips))
         {
             PeerState::Slow

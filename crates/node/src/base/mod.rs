@@ -15,6 +15,7 @@ pub mod replicas;
 mod rest;
 pub mod rpc;
 pub mod run;
+mod slack;
 pub mod version;
 pub mod withdrawal;
 

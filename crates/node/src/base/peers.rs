@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout};
 use super::BaseNode;
 use super::lag::{Lag, Sample, stands_out};
 use super::liveness::{PeerState, Signs};
+use super::slack::{Lateness, NODES_MIN, Slack, of_most};
 use crate::clock::{Bounds, Reading};
 use crate::health::Pressure;
 use crate::rpc::{Call, Result};
@@ -36,7 +37,8 @@ const STEADY: Duration = Duration::from_secs(10);
 impl BaseNode {
     pub(crate) fn state_of(&self, peer: &str) -> PeerState {
         let (silence, lags_by_every_way) = (self.silence(peer), self.is_lagging(peer));
-        Signs { silence, lags_by_every_way, ..self.peers.signs(peer) }.state()
+        Signs { silence, slack: self.peers.slack(), lags_by_every_way, ..self.peers.signs(peer) }
+            .state()
     }
 
     pub(crate) fn is_up(&self, peer: &str) -> bool {
@@ -56,9 +58,20 @@ impl BaseNode {
         self.replicas().iter().any(|(_, replica)| replica.backlog() > BACKLOG_MAX)
     }
 
+    /// How long a peer may now be silent before it is done without.
+    pub(crate) fn silence_max(&self) -> Duration {
+        self.config.silence + self.peers.slack()
+    }
+
     fn note_lag(&self) {
+        if self.view().is_ok_and(|view| view.size() >= NODES_MIN) {
+            self.peers.review_slack();
+        }
+        let slack = self.peers.slack();
+        self.env.network.set_slack(slack);
+        self.host.set_slack(slack);
         // A slow node hands over by itself, but its word may take longer than a dead one's silence.
-        let stragglers = self.peers.stragglers(self.config.silence);
+        let stragglers = self.peers.stragglers(self.silence_max());
         stragglers.iter().for_each(|peer| self.doubt(peer));
         self.host.set_shunned(stragglers);
         let (round_trip, lags) = self.peers.nearest_and_lags();
@@ -68,7 +81,8 @@ impl BaseNode {
         let cpu = self.env.compute.cpu_a_thread();
         let coordinates = self.replica(CONTROL).is_some_and(|it| it.state().leading);
         let crowd = self.view().ok().filter(|_| coordinates).map_or(0, |view| view.size() as u32);
-        let sample = Sample { round_trip, disk_delay, processor_delay, has_backlog, cpu, crowd };
+        let sample =
+            Sample { round_trip, disk_delay, processor_delay, has_backlog, cpu, crowd, slack };
         let mut lag = self.peers.own_lag.lock();
         let was_slow = lag.is_slow();
         lag.note(sample, lags, Instant::now());
@@ -95,6 +109,8 @@ pub struct Vitals {
     lag: Duration,
     /// To its nearest peer.
     round_trip: Duration,
+    /// Of most of its peers.
+    lateness: Duration,
     is_slow: bool,
     fit_to_lead: bool,
     /// It is not reloading any copy, and has not lately been slow.
@@ -115,6 +131,7 @@ impl Call for Pulse {
             pressure: node.pressure(),
             lag,
             round_trip: node.peers.nearest_and_lags().0,
+            lateness: node.peers.lateness(),
             is_slow,
             fit_to_lead: node.is_fit_to_lead(),
             is_rested: is_rested && node.has_caught_up(),
@@ -141,6 +158,7 @@ struct Peer {
     asked: Option<Instant>,
     /// That of the last pulse, if it was answered.
     round_trip: Option<Duration>,
+    lateness: Lateness,
 }
 
 impl Peer {
@@ -161,6 +179,7 @@ impl Peer {
 pub struct Peers {
     known: Mutex<BTreeMap<Address, Peer>>,
     own_lag: Mutex<Lag>,
+    slack: Mutex<Slack>,
     /// Tells when this node has become slow, or has ceased to be.
     pub pace_changed: Notify,
 }
@@ -191,6 +210,26 @@ impl Peers {
         self.read(id, |word, answers| {
             (answers && word.vitals.fit_to_lead).then(|| word.steady_since.elapsed() >= STEADY)
         })
+    }
+
+    pub fn slack(&self) -> Duration {
+        self.slack.lock().at(Instant::now())
+    }
+
+    fn lateness(&self) -> Duration {
+        of_most(self.known.lock().values().filter_map(|peer| peer.lateness.at(Instant::now())))
+    }
+
+    fn lateness_told(&self) -> Duration {
+        let known = self.known.lock();
+        let present = known.values().filter(|peer| peer.lateness.at(Instant::now()).is_some());
+        of_most(present.filter_map(|peer| Some(peer.word.as_ref()?.vitals.lateness)))
+    }
+
+    fn review_slack(&self) {
+        let seen = self.lateness();
+        let told = self.lateness_told();
+        self.slack.lock().note(seen, told, Instant::now());
     }
 
     /// Whether this node is slow.
@@ -260,7 +299,8 @@ impl Peers {
         let mut known = self.known.lock();
         known.retain(|address, peer| fellows.contains(address) || peer.asked.is_some());
         fellows.retain(|address| {
-            let asked = &mut known.entry(address.clone()).or_default().asked;
+            let Peer { asked, lateness, .. } = known.entry(address.clone()).or_default();
+            lateness.note_question(Instant::now());
             asked.is_none() && asked.replace(Instant::now()).is_none()
         });
         fellows
@@ -280,6 +320,7 @@ impl Peers {
         let (Some(asked), now) = (peer.asked.take(), Instant::now()) else { return };
         let had_answered = peer.round_trip.take().is_some();
         let Some(vitals) = answer else { return };
+        peer.lateness.note_answer(now);
         let before = peer.word.take().filter(|word| word.vitals.id == vitals.id);
         let is_steady = had_answered && vitals.fit_to_lead && vitals.is_rested;
         let steady_since = before.as_ref().filter(|_| is_steady).map_or(now, |it| it.steady_since);

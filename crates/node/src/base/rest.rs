@@ -20,6 +20,7 @@ use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::BaseNode;
+use super::slack::stretch;
 use crate::rpc::{Call, Result};
 
 /// A node rests once nothing has stirred it for this long.
@@ -84,14 +85,14 @@ impl BaseNode {
         if period < at_rest && self.is_resting() {
             timeout_at(store.next_multiple(at_rest), self.until_stirred()).await.ok();
         } else {
-            sleep_until(store.next_multiple(period)).await;
+            sleep_until(store.next_multiple(stretch(period, self.peers.slack()))).await;
         }
     }
 
     fn rouse_copies(&self, is_in_doubt: impl Fn(NodeId) -> bool) {
         for (_, replica) in self.replicas() {
             if replica.state().leader.is_some_and(&is_in_doubt) {
-                replica.rouse(self.config.silence / 2);
+                replica.rouse(self.silence_max() / 2);
             }
         }
     }
@@ -100,10 +101,10 @@ impl BaseNode {
     pub(super) fn rouse_followers_of(&self, peer: &str) {
         {
             let mut roused = self.rest.roused.lock();
-            if roused.get(peer).is_some_and(|at| at.elapsed() < self.config.silence) {
+            if roused.get(peer).is_some_and(|at| at.elapsed() < self.silence_max()) {
                 return;
             }
-            roused.retain(|_, at| at.elapsed() < self.config.silence);
+            roused.retain(|_, at| at.elapsed() < self.silence_max());
             roused.insert(peer.into(), Instant::now());
         }
         let Ok(view) = self.view() else { return };

@@ -90,14 +90,14 @@ pub struct News {
 /// The latest heartbeat of each node, and when it came.
 pub type Reports = BTreeMap<NodeId, (Instant, Arc<Heartbeat>)>;
 
-pub(super) fn age_max(view: &View) -> Duration {
-    Duration::from_secs(1) + 2 * heartbeat_interval(view)
+pub(super) fn age_max(node: &ClusterNode, view: &View) -> Duration {
+    Duration::from_secs(1) + 2 * heartbeat_interval(view) + node.peers.slack()
 }
 
-fn is_recent(view: &View, (at, beat): &(Instant, Arc<Heartbeat>)) -> bool {
+fn is_recent(node: &ClusterNode, view: &View, (at, beat): &(Instant, Arc<Heartbeat>)) -> bool {
     let rest =
         INTERVAL_AT_REST.saturating_sub(heartbeat_interval(view)) * u32::from(beat.is_resting);
-    at.elapsed() < age_max(view) + rest
+    at.elapsed() < age_max(node, view) + rest
 }
 
 impl Call for Heartbeat {
@@ -117,7 +117,7 @@ impl Call for Heartbeat {
         let postmark = Postmark { term: state.term, uptime: node.started.elapsed() };
         // One that waited in a cut link may tell of copies that have since been lost.
         let counted = self.postmark.is_some_and(|echo| {
-            echo.term == postmark.term && postmark.uptime < echo.uptime + age_max(&view)
+            echo.term == postmark.term && postmark.uptime < echo.uptime + age_max(node, &view)
         });
         let published = *control.machine.published.borrow();
         let overdue = (topology.charter.as_ref()).map_or(Duration::ZERO, |charter| {
@@ -125,7 +125,10 @@ impl Call for Heartbeat {
         });
         let newest_of = |id: &NodeId| {
             let reports = node.reports.lock();
-            reports.get(id).filter(|it| is_recent(&view, it)).map(|(_, beat)| beat.versions.newest)
+            reports
+                .get(id)
+                .filter(|it| is_recent(node, &view, it))
+                .map(|(_, beat)| beat.versions.newest)
         };
         if self.has_fixes || !self.health.ready {
             node.stir();
@@ -158,7 +161,7 @@ impl ClusterNode {
     pub(crate) async fn await_first_reports(&self) -> Result<()> {
         loop {
             let (term, view) = (self.control.leading()?.replica.state().term, self.view()?);
-            if self.in_office_since(term).elapsed() >= age_max(&view) {
+            if self.in_office_since(term).elapsed() >= age_max(self, &view) {
                 return Ok(());
             }
             let reports = self.fresh_reports();
@@ -174,7 +177,7 @@ impl ClusterNode {
     pub(crate) fn slow_nodes(&self) -> BTreeSet<Address> {
         let Ok(view) = self.view() else { return BTreeSet::new() };
         let reports = self.reports.lock();
-        let slow = reports.values().filter(|it| it.1.is_slow && is_recent(&view, it));
+        let slow = reports.values().filter(|it| it.1.is_slow && is_recent(self, &view, it));
         slow.map(|(_, beat)| beat.member.address.clone()).collect()
     }
 
@@ -183,7 +186,7 @@ impl ClusterNode {
         let Ok(view) = self.view() else { return Vec::new() };
         let reports = self.reports.lock();
         let mut recent = Vec::from_iter(reports.values());
-        recent.retain(|it| is_recent(&view, it));
+        recent.retain(|it| is_recent(self, &view, it));
         recent.sort_by_key(|(at, _)| *at);
         recent.into_iter().map(|(_, beat)| beat.clone()).collect()
     }
@@ -257,7 +260,8 @@ pub async fn run(node: Arc<ClusterNode>) {
         if wants_whole {
             heartbeat.topology_version = NO_BASE;
         }
-        let patience = Duration::from_secs(1).max(3 * heartbeat_interval(&view));
+        let patience =
+            Duration::from_secs(1).max(3 * heartbeat_interval(&view)) + node.peers.slack();
         match node.call_group(CONTROL, &heartbeat, Bytes::new(), patience).await {
             Ok(news) => {
                 let topology = news.topology.as_ref().and_then(|it| it.apply(&view.topology));
@@ -276,7 +280,7 @@ pub async fn run(node: Arc<ClusterNode>) {
                 }
                 node.meters.published.fetch_max(news.published, Relaxed);
                 if let Some(admission) = node.ingest.admission() {
-                    admission.pause_for(age_max(&view) * u32::from(news.give_way));
+                    admission.pause_for(age_max(&node, &view) * u32::from(news.give_way));
                 }
                 *node.meters.isolation.lock() = None;
                 if let Some(version) = news.promise {

@@ -69,7 +69,7 @@ pub async fn run(node: Arc<ClusterNode>) {
             out_of_office = Instant::now();
         }
         // Until the heartbeats have had time to come, a whole large cluster seems silent.
-        let is_early = leads && !view.is_small() && out_of_office.elapsed() < age_max(&view);
+        let is_early = leads && !view.is_small() && out_of_office.elapsed() < age_max(&node, &view);
         let silent = if is_early { BTreeSet::new() } else { silent(&node, &view, round) };
         let calls = silent.iter().map(|address| node.call(address, &invite, Bytes::new()));
         timeout(5 * INTERVAL, join_all(calls)).await.ok();

@@ -44,6 +44,8 @@ impl Searches {
 pub struct Probe(GroupId);
 
 impl Call for Probe {
+    /// Otherwise thirty gateways that miss three leaders would triple the cluster's messages.
+    const SHARD_PAUSE_A_NODE: Duration = Duration::from_millis(2);
     type Reply = ();
 
     async fn serve(self, node: &Arc<IngestNode>, _: Bytes) -> Result<()> {

@@ -21,7 +21,7 @@ pub const FIRST: Duration = Duration::from_millis(600);
 pub const MOST: Duration = Duration::from_secs(10);
 /// Until a slice is this late, a call that gets no answer ends the attempt.
 pub const STRICT_FOR: Duration = Duration::from_secs(1);
-/// The longest that a dead node can hold up a late slice.
+/// The longest that a dead node can hold up a late slice, while the others are prompt.
 const GRACE_MAX: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
@@ -56,12 +56,12 @@ impl SliceNode {
 
     /// How long a step may lag in an attempt that starts now.
     pub(super) fn patience(&self, slice: Slice) -> Duration {
-        self.overdue(slice).clamp(FIRST, MOST)
+        self.overdue(slice).clamp(FIRST + self.peers.slack(), MOST)
     }
 
     /// How long a node that stops answering now is waited for.
     pub(super) fn grace(&self, slice: Slice) -> Duration {
-        self.overdue(slice).saturating_sub(STRICT_FOR).min(GRACE_MAX)
+        self.overdue(slice).saturating_sub(STRICT_FOR).min(GRACE_MAX).max(self.peers.slack())
     }
 
     /// Makes a call that is part of an attempt, and repeats it while the slice's grace lasts.

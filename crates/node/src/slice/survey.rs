@@ -138,7 +138,8 @@ pub async fn take(
                 holdings.entry(holder).or_default().push(shard);
             }
         }
-        let (asked, mut deadline) = (holdings.len(), Instant::now() + PATIENCE);
+        let (asked, mut deadline) =
+            (holdings.len(), Instant::now() + PATIENCE + node.peers.slack());
         let calls = holdings.into_iter().map(async |((id, address), held)| {
             let survey =
                 Survey { slice, shards: held, sample_points: SAMPLE_POINTS.div_ceil(shards) };
@@ -154,7 +155,7 @@ pub async fn take(
                 findings.answered.insert(id);
             }
             if 2 * calls.len() < asked && !findings.copies.iter().any(Vec::is_empty) {
-                deadline = deadline.min(Instant::now() + GRACE);
+                deadline = deadline.min(Instant::now() + GRACE + node.peers.slack());
             }
         }
     }

@@ -89,6 +89,22 @@ impl Election {
 }
 
 impl Group {
+    /// A follower has at least its leader's slack, by which the heartbeats come. More slack also
+    /// counts for the loyalty that is running.
+    pub fn set_slack(&mut self, usual: Timing, slack: Duration, now: Instant) {
+        self.slack = slack;
+        if self.election.loyal_until <= now {
+            self.leaders_slack = Duration::ZERO;
+        }
+        let timing = usual.with_slack(slack.max(self.leaders_slack));
+        let before = std::mem::replace(&mut self.timing, timing);
+        if self.election.loyal_until > now {
+            let more = timing.silence.saturating_sub(before.silence);
+            self.election.loyal_until += more;
+            self.election.vacant_at += more;
+        }
+    }
+
     /// The leader, while it is heard from and hears from a majority.
     pub fn leader(&self, now: Instant) -> Option<NodeId> {
         let is_live =
@@ -110,10 +126,11 @@ impl Group {
         self.membership.is_quorum(|node| node == self.node || self.has_answered(node, now))
     }
 
-    /// Gives up on a leader that has been quiet for a third of the silence, and says if it has.
+    /// Gives up on a leader that has been quiet for the slack and a third of the usual silence, and says if it has.
     pub fn desert_quiet_leader(&mut self, now: Instant) -> bool {
         let left = self.election.loyal_until.saturating_duration_since(now);
-        let is_quiet = !left.is_zero() && left <= self.timing.silence * 2 / 3;
+        let usual = self.timing.silence.saturating_sub(self.slack.max(self.leaders_slack));
+        let is_quiet = !left.is_zero() && left <= usual * 2 / 3;
         if is_quiet {
             self.election.desert(now);
         }

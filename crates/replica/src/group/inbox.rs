@@ -113,7 +113,7 @@ impl Group {
         if matches!(kind, MsgAppend | MsgHeartbeat) && term == self.raft.term {
             self.cluster_committed = self.cluster_committed.max(sender.committed);
             self.note_awaited(sender.awaited, now);
-            self.is_resting = sender.is_resting;
+            (self.is_resting, self.leaders_slack) = (sender.is_resting, sender.slack);
             match sender.in_touch && !is_shunned {
                 true => self.election.follow(from, now + sender.silence_max(self.timing)),
                 false => self.election.desert(now),

@@ -44,6 +44,8 @@ pub(crate) struct Sender {
     pub committed: u64,
     pub current: bool,
     pub is_resting: bool,
+    /// From a leader: how much longer a silence its heartbeats are paced for.
+    pub slack: Duration,
     pub applied: u64,
     /// From a leader: the voter that it misses, and how long it is until the others pair up.
     pub awaited: Option<(NodeId, Duration)>,

@@ -21,6 +21,7 @@ mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use convoy_net::Address;
 use raft::eraftpb;
@@ -71,7 +72,10 @@ pub(crate) struct Group {
     id: GroupId,
     node: NodeId,
     incarnation: Incarnation,
+    /// With the slack in it.
     timing: Timing,
+    slack: Duration,
+    leaders_slack: Duration,
     store: Arc<Store>,
     raft: Raft<Storage>,
     /// `None` while the replica recovers, and takes no part.
@@ -131,6 +135,8 @@ impl Group {
             node: store.node_id(),
             incarnation: store.incarnate(id),
             timing,
+            slack: Duration::ZERO,
+            leaders_slack: Duration::ZERO,
             store,
             floor: None,
             is_installing: false,

@@ -82,6 +82,7 @@ impl Group {
             committed: self.cluster_committed(),
             current: self.current,
             is_resting: self.is_resting,
+            slack: self.slack,
             applied: self.applied.index,
             awaited: self.awaited(now).filter(|_| self.is_leader()),
             found: self.found(),

@@ -6,9 +6,11 @@
 
 mod disk;
 mod net;
+mod processor;
 
 pub use disk::{DiskImage, SimDisk};
 pub use net::{SimNet, Slowness};
+pub use processor::Processor;
 
 /// Runs a simulation to its end, skipping ahead whenever every task is waiting.
 ///

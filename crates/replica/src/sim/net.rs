@@ -2,6 +2,7 @@
 //!
 //! Calls overtake each other freely, and notes only where the network loses some. A message waits at a cut, as TCP would resend it, and its call
 //! fails once either direction has been silent for 300 ms. A request can still arrive after that.
+//! A node that waits so long for its [`Processor`] is silent too.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -18,6 +19,8 @@ use tokio::sync::{Notify, broadcast, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::Processor;
+
 const SILENCE: Duration = Duration::from_millis(300);
 /// How long TCP waits before it sends a lost packet again.
 const RESEND: Duration = Duration::from_millis(200);
@@ -30,6 +33,7 @@ struct Process {
     handler: Option<Arc<dyn Handler>>,
     dead: CancellationToken,
     hang_ups: Option<broadcast::Sender<Address>>,
+    slack: Duration,
 }
 
 struct State {
@@ -49,6 +53,7 @@ struct State {
     slowness: BTreeMap<Address, Slowness>,
     /// What takes the place of that, from one node to another.
     link_slowness: BTreeMap<(Address, Address), Slowness>,
+    processors: BTreeMap<Address, Processor>,
     /// The notes under way from one node to another.
     notes: BTreeMap<(Address, Address), mpsc::UnboundedSender<Note>>,
 }
@@ -103,7 +108,12 @@ impl State {
             arrival += self.random.random_range(delay);
             arrival += RESEND * u32::from(self.random.random_bool(resends));
         }
+        arrival += self.processors.get(to).map_or(Duration::ZERO, |it| it.receive(bytes));
         (arrival, self.random.random_bool(self.loss))
+    }
+
+    fn silence_max(&self, caller: &str) -> Duration {
+        SILENCE + self.processes.get(caller).map_or(Duration::ZERO, |process| process.slack)
     }
 
     fn backlog(&self, from: &str) -> Duration {
@@ -142,6 +152,7 @@ impl SimNet {
             called: BTreeMap::new(),
             slowness: BTreeMap::new(),
             link_slowness: BTreeMap::new(),
+            processors: BTreeMap::new(),
             notes: BTreeMap::new(),
         };
         Self { state: Arc::new(Mutex::new(state)), changed: Arc::default() }
@@ -212,6 +223,11 @@ impl SimNet {
     /// Slows all that one node sends. The default ends that.
     pub fn set_slowness(&self, address: &str, slowness: Slowness) {
         self.state.lock().slowness.insert(address.to_owned(), slowness);
+    }
+
+    /// Has all that a node receives wait for a processor.
+    pub fn set_processor(&self, address: &str, processor: Processor) {
+        self.state.lock().processors.insert(address.to_owned(), processor);
     }
 
     /// Slows only what `from` sends to `to`. On a link that has become wider, new messages do not
@@ -308,9 +324,22 @@ impl SimNet {
         let open = |state: &State| state.passes(one, other) && state.passes(other, one);
         loop {
             self.until(|state| !open(state)).await;
-            if timeout(SILENCE, self.until(open)).await.is_err() {
+            let silence_max = self.state.lock().silence_max(one);
+            if timeout(silence_max, self.until(open)).await.is_err() {
                 return;
             }
+        }
+    }
+
+    /// Returns if a call that sets out now waits too long for the callee's processor.
+    async fn starvation(&self, caller: &str, callee: &str) {
+        let processor = self.state.lock().processors.get(callee).cloned();
+        let Some(processor) = processor.filter(|_| caller != callee) else {
+            return std::future::pending().await;
+        };
+        let began = Instant::now();
+        while processor.silence().min(began.elapsed()) < self.state.lock().silence_max(caller) {
+            tokio::time::sleep(SILENCE / 12).await;
         }
     }
 
@@ -379,6 +408,7 @@ impl Network for Endpoint {
             () = self.dead.cancelled() => Err(error("this process has crashed")),
             answer = answer => answer.map_err(|_| NetError { is_refused: true, ..error("the connection was refused or reset") }),
             () = self.net.silence(&self.address, to) => Err(error("the peer is silent")),
+            () = self.net.starvation(&self.address, to) => Err(error("the peer is silent")),
         }
     }
 
@@ -388,6 +418,12 @@ impl Network for Endpoint {
             self.net.post(&self.address, to, head, body);
         }
         is_open
+    }
+
+    fn set_slack(&self, slack: Duration) {
+        let mut state = self.net.state.lock();
+        let own = state.processes.get_mut(&self.address).filter(|_| !self.dead.is_cancelled());
+        own.into_iter().for_each(|process| process.slack = slack);
     }
 
     fn hang_ups(&self) -> broadcast::Receiver<Address> {
@@ -402,7 +438,7 @@ impl Network for Endpoint {
         let (state, own) = (self.net.state.lock(), &self.address);
         let blocks = [state.blocked_since(own, peer), state.blocked_since(peer, own)];
         let silence = blocks.into_iter().flatten().min().map_or(Duration::ZERO, |at| at.elapsed());
-        if silence < SILENCE && state.processes.contains_key(peer) {
+        if silence < state.silence_max(own) && state.processes.contains_key(peer) {
             silence
         } else {
             Duration::MAX

@@ -26,6 +26,7 @@ pub use self::registry::{Registry, Served, Tagged};
 use crate::base::BaseNode;
 use crate::base::detours::Detour;
 use crate::base::liveness::PeerState;
+use crate::base::slack::stretch;
 use crate::base::version;
 use crate::codec::encode;
 use crate::topology::CONTROL;
@@ -95,6 +96,8 @@ pub trait Call: Served + Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Every node may be calling the control log. So the pause before its holders are tried again is at
     /// least this much for each.
     const CONTROL_PAUSE_A_NODE: Duration = Duration::from_micros(250);
+    /// Likewise for any other log, if every node makes the call while that has no leader.
+    const SHARD_PAUSE_A_NODE: Duration = Duration::ZERO;
     type Reply: Serialize + DeserializeOwned + Send;
 
     /// What a reply is worth when an earlier sending got no answer, and so may yet be served.
@@ -282,7 +285,7 @@ impl BaseNode {
             true
         };
         let ask_the_others = async {
-            sleep(self.config.silence).await;
+            sleep(self.silence_max()).await;
             let is_prompt = |holder: &str| self.is_up(holder) && !self.is_overdue(holder);
             let is_stuck = || !is_prompt(&awaited.lock());
             while !is_stuck() {
@@ -356,7 +359,7 @@ impl BaseNode {
                     }
                 }
             }
-            sleep(pause.max(self.crowd_pause::<C>(group)?)).await;
+            sleep(stretch(pause, self.peers.slack()).max(self.crowd_pause::<C>(group)?)).await;
         }
         Err(unavailable(format!("{}: {last}", self.view()?.topology.name(group))))
     }
@@ -370,9 +373,11 @@ impl BaseNode {
     }
 
     fn crowd_pause<C: Call>(&self, group: GroupId) -> Result<Duration> {
-        let view = self.view()?;
-        let callers = if group == CONTROL { view.size() } else { 0 };
-        Ok(C::CONTROL_PAUSE_A_NODE * callers as u32)
+        let nodes = self.view()?.size() as u32;
+        Ok(match group {
+            CONTROL => C::CONTROL_PAUSE_A_NODE * nodes,
+            _ => (C::SHARD_PAUSE_A_NODE * nodes).min(LAG_POLL),
+        })
     }
 
     /// [`Self::call_group`] with no payload and the usual patience.

@@ -1,7 +1,9 @@
 //! Nodes that have more work than they can do in time.
 
+use std::time::Duration;
+
 use convoy_core::{Fix, FixBatch, Point, Verdict};
-use convoy_replica::sim::Slowness;
+use convoy_replica::sim::{Processor, Slowness};
 use convoy_service::Service;
 use tokio::time::sleep;
 
@@ -85,4 +87,53 @@ fn open_t10_a_slow_machine_stalls_no_ingest_although_all_nodes_are_starved() {
         held(&also_slow) == 12,
         "T10: ingest stalled for {also_slow:?} ms, against {starved:?}"
     );
+}
+
+/// Another program takes the processor for `turn_s` in every 2 s. Returns how often the coordinator changed.
+async fn crowd(cluster: &Cluster, processor: &Processor, turn_s: f64, turns: usize) -> usize {
+    let mut coordinators = Vec::new();
+    for _ in 0..turns {
+        processor.lend(seconds(turn_s));
+        for _ in 0..100 {
+            coordinators.extend(cluster.coordinator());
+            sleep(seconds(0.02)).await;
+        }
+    }
+    coordinators.chunk_by(usize::eq).count() - 1
+}
+
+#[test]
+fn elections_stop_while_all_nodes_are_late_and_a_failover_is_quick_again_afterwards() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 6).await;
+        let clients = Clients::start(&cluster, seed);
+        let processor = Processor::new(Duration::from_micros(100), Duration::ZERO);
+        cluster.share(&processor);
+        crowd(&cluster, &processor, 0.8, 10).await;
+        let changes = crowd(&cluster, &processor, 0.8, 10).await;
+        assert!(changes <= 1, "the lead may return to its place, but it moved {changes} times");
+        sleep(seconds(15.0)).await;
+        let leader = cluster.coordinator().unwrap();
+        cluster.net.isolate(&cluster.servers[leader].address);
+        sleep(seconds(1.0)).await;
+        assert!(cluster.coordinator().is_some_and(|heir| heir != leader));
+        cluster.net.heal();
+        promises::check(&cluster, clients).await;
+    });
+}
+
+/// Each suspicion makes messages, which make the next answers later.
+#[test]
+fn nodes_whose_work_only_just_fits_their_processor_keep_their_time() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 6).await;
+        let clients = Clients::start(&cluster, seed);
+        cluster.heal().await;
+        let processor = Processor::new(Duration::from_micros(600), Duration::ZERO);
+        cluster.share(&processor);
+        crowd(&cluster, &processor, 0.4, 20).await;
+        cluster.share(&Processor::new(Duration::ZERO, Duration::ZERO));
+        let summary = promises::check(&cluster, clients).await;
+        assert!(summary.slowest_alert_ms < 10_000, "{summary:?}");
+    });
 }
