@@ -1,65 +1,110 @@
 //! Threads for long CPU work, so that it never holds up heartbeats or acknowledgements.
 //!
 //! Detection waits for a [`Turn`] before it takes any lock. So a lock is held only while its work
-//! runs, and work whose caller has given up never starts.
+//! runs, and work whose caller has given up never starts. The [`Schedule`] says whose turn is next.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::time::ClockId;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
+use crate::schedule::{Calendar, Due, Pace, Schedule};
 use crate::threads::Threads;
 
 /// One job counts for no more, since it may have met a pause of the process.
 const STARVED_A_JOB_MAX: Duration = Duration::from_millis(300);
+/// How much less urgent a thread is while its job is ahead of time.
+const AHEAD_NICENESS: i32 = 5;
+/// The passing of time can let a job start, so one that waits looks again this often.
+const REVIEW_EVERY: Duration = Duration::from_millis(20);
 
-#[derive(Clone)]
 enum Pool {
-    Threads(Arc<Threads>),
+    /// A job cannot be interrupted, and a thread cannot be made more urgent. So pressing jobs have
+    /// threads of their own, and the system takes the cores from the others.
+    Threads { pressing: Threads, ahead: Option<Threads> },
     /// Gives the time that the next piece of work is to take.
-    Inline(Arc<dyn Fn() -> Duration + Send + Sync>),
+    Inline(Box<dyn Fn() -> Duration + Send + Sync>),
 }
 
+type ReadCalendar = Arc<dyn Fn() -> Option<Calendar> + Send + Sync>;
+
+struct Shared {
+    pool: Pool,
+    schedule: Mutex<Schedule<oneshot::Sender<Turn>>>,
+    calendar: Mutex<Option<ReadCalendar>>,
+    starved: Mutex<Duration>,
+}
+
+/// Clones share the threads. Unless it is said otherwise, the next alerts wait for the work.
 #[derive(Clone)]
 pub struct Compute {
-    pool: Pool,
-    turns: Arc<Semaphore>,
-    starved: Arc<Mutex<Duration>>,
+    shared: Arc<Shared>,
+    due: Due,
 }
 
 /// The right to one thread.
 pub(crate) struct Turn {
-    pool: Pool,
-    permit: OwnedSemaphorePermit,
-    starved: Arc<Mutex<Duration>>,
+    shared: Arc<Shared>,
+    pace: Pace,
 }
 
 impl Compute {
-    /// Threads that are `niceness` less urgent than the one that makes them.
+    fn new(pool: Pool, threads: usize) -> Self {
+        let schedule = Mutex::new(Schedule::new(threads));
+        let shared =
+            Shared { pool, schedule, calendar: Mutex::default(), starved: Mutex::default() };
+        Self { shared: Arc::new(shared), due: Due::NextAlerts }
+    }
+
+    /// Threads that are `niceness` less urgent than the one that makes them, and take jobs in turn.
     pub fn threads(name: &'static str, count: usize, niceness: i32) -> Self {
         let count = count.max(1);
-        Self {
-            pool: Pool::Threads(Arc::new(Threads::start(name, count, niceness))),
-            turns: Arc::new(Semaphore::new(count)),
-            starved: Arc::default(),
-        }
+        let pressing = Threads::start(name, count, niceness);
+        Self::new(Pool::Threads { pressing, ahead: None }, count)
+    }
+
+    /// Threads that take jobs by their deadlines, once they have a calendar to follow.
+    pub fn by_deadline(cores: usize) -> Self {
+        let count = cores.max(1);
+        let pressing = Threads::start("compute", count, 0);
+        let ahead = Some(Threads::start("compute-ahead", count, AHEAD_NICENESS));
+        Self::new(Pool::Threads { pressing, ahead }, count)
     }
 
     /// Runs work on the caller's thread, as a simulation needs, after the `delay` that it gives.
     pub fn inline(delay: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
-        let pool = Pool::Inline(Arc::new(delay));
-        Self {
-            pool,
-            turns: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
-            starved: Arc::default(),
-        }
+        Self::new(Pool::Inline(Box::new(delay)), usize::MAX)
+    }
+
+    /// Without a calendar, every job is due at once.
+    pub(crate) fn follow(&self, calendar: impl Fn() -> Option<Calendar> + Send + Sync + 'static) {
+        *self.shared.calendar.lock() = Some(Arc::new(calendar));
+    }
+
+    /// The same threads, for work that no alert waits for.
+    pub(crate) fn upkeep(&self) -> Self {
+        Self { shared: self.shared.clone(), due: Due::Upkeep }
+    }
+
+    /// The same threads, for handing out the alerts that have just been published.
+    pub(crate) fn for_last_alerts(&self) -> Self {
+        Self { shared: self.shared.clone(), due: Due::LastAlerts }
     }
 
     pub(crate) async fn turn(&self) -> Turn {
-        let permit = self.turns.clone().acquire_owned().await.expect("it is never closed");
-        Turn { pool: self.pool.clone(), permit, starved: self.starved.clone() }
+        let (waiter, mut turn) = oneshot::channel();
+        let calendar = self.shared.calendar();
+        self.shared.schedule.lock().push(self.due, &calendar, waiter);
+        self.shared.give_turns(&calendar);
+        loop {
+            match timeout(REVIEW_EVERY, &mut turn).await {
+                Ok(turn) => return turn.expect("a job leaves the schedule only with its turn"),
+                Err(_) => self.shared.give_turns(&self.shared.calendar()),
+            }
+        }
     }
 
     pub(crate) async fn run<T: Send + 'static>(
@@ -71,56 +116,88 @@ impl Compute {
 
     /// How long its latest jobs, on average, had a thread but no processor.
     pub(crate) fn starved(&self) -> Duration {
-        *self.starved.lock()
+        *self.shared.starved.lock()
     }
 
-    /// The whole process's processor time so far, for each of these threads.
+    /// The whole process's processor time so far, for each core that these threads are meant for.
     pub(crate) fn cpu_a_thread(&self) -> Duration {
-        match &self.pool {
-            Pool::Threads(pool) => cpu(ClockId::ProcessCPUTime) / pool.count() as u32,
+        match &self.shared.pool {
+            Pool::Threads { pressing, .. } => {
+                cpu(ClockId::ProcessCPUTime) / pressing.count() as u32
+            }
             Pool::Inline(_) => Duration::ZERO,
         }
     }
 
     /// Whether any of its threads is at work.
     pub(crate) fn is_busy(&self) -> bool {
-        let idle = self.turns.available_permits();
-        matches!(&self.pool, Pool::Threads(pool) if idle < pool.count())
+        matches!(self.shared.pool, Pool::Threads { .. }) && self.shared.schedule.lock().is_busy()
+    }
+}
+
+impl Shared {
+    fn calendar(&self) -> Calendar {
+        let read = self.calendar.lock().clone();
+        read.and_then(|read| read()).unwrap_or_default()
+    }
+
+    fn give_turns(self: &Arc<Self>, calendar: &Calendar) {
+        loop {
+            let next = self.schedule.lock().start_next(calendar, oneshot::Sender::is_closed);
+            let Some((waiter, pace)) = next else { return };
+            // If its caller has just given up, dropping the turn passes it on.
+            waiter.send(Turn { shared: self.clone(), pace }).ok();
+        }
+    }
+
+    fn note_starved(&self, lost: Duration) {
+        let mut mean = self.starved.lock();
+        *mean = (7 * *mean + lost.min(STARVED_A_JOB_MAX)) / 8;
     }
 }
 
 impl Turn {
     /// A panic in `work` aborts the process: a node stops rather than diverge.
     pub async fn run<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let Self { pool, permit, starved } = self;
-        let note = move |lost: Duration| {
-            let mut mean = starved.lock();
-            *mean = (7 * *mean + lost.min(STARVED_A_JOB_MAX)) / 8;
-        };
-        let pool = match pool {
-            Pool::Threads(pool) => pool,
+        let shared = self.shared.clone();
+        let threads = match &shared.pool {
+            Pool::Threads { ahead: Some(ahead), .. } if self.pace == Pace::Ahead => ahead,
+            Pool::Threads { pressing, .. } => pressing,
             Pool::Inline(delay) => {
                 let delay = delay();
                 if !delay.is_zero() {
                     tokio::time::sleep(delay).await;
                 }
-                note(delay);
+                shared.note_starved(delay);
                 return work();
             }
         };
-        let ((sender, receiver), began) = (oneshot::channel(), Instant::now());
-        let (threads, process_before) = (pool.count(), cpu(ClockId::ProcessCPUTime));
-        pool.spawn(move || {
+        let (sender, receiver) = oneshot::channel();
+        let cores = threads.count();
+        let began = Instant::now();
+        let process_before = cpu(ClockId::ProcessCPUTime);
+        threads.spawn(move || {
             let own_before = cpu(ClockId::ThreadCPUTime);
             sender.send(work()).ok();
-            let (own, process) = (
-                cpu(ClockId::ThreadCPUTime) - own_before,
-                cpu(ClockId::ProcessCPUTime) - process_before,
-            );
-            note(lost_to_other_programs(began.elapsed(), own, process, threads));
-            drop(permit);
+            let own = cpu(ClockId::ThreadCPUTime) - own_before;
+            let process = cpu(ClockId::ProcessCPUTime) - process_before;
+            self.shared.note_starved(lost_to_other_programs(began.elapsed(), own, process, cores));
+            drop(self);
         });
         receiver.await.expect("work ends or aborts")
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let is_awaited = {
+            let mut schedule = self.shared.schedule.lock();
+            schedule.finish(self.pace);
+            schedule.has_waiting()
+        };
+        if is_awaited {
+            self.shared.give_turns(&self.shared.calendar());
+        }
     }
 }
 

@@ -29,6 +29,7 @@ mod node;
 mod ranges;
 mod read;
 mod routes;
+mod schedule;
 mod service;
 mod shard;
 mod slice;

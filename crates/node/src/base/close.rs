@@ -1,8 +1,8 @@
-//! How near a close is. Batching, admission and heavy reads all go by this.
+//! How near a close is. The schedule of jobs, batching, admission and heavy reads all go by this.
 //!
 //! Each stage of a slice waits for the slowest machine. So while a close is *near*, gateways send
-//! fewer and larger batches, and exports stand still. If the alerts are *overdue* all the same, ingest
-//! pauses: it has the more urgent threads, and an overloaded cluster always has more of it.
+//! fewer and larger batches, and exports and upkeep stand still. If the alerts are *overdue* all the
+//! same, every gateway pauses, but for the last part of each slice.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -11,17 +11,20 @@ use convoy_core::{FixBatch, Millis, Settings, Slice};
 use tokio::time::{Instant, sleep};
 
 use super::BaseNode;
-use crate::clock::until_close;
+use crate::clock::{real_span, since_close, until_close};
+use crate::schedule::Calendar;
 
 /// A close is near from this long before it, so that work under way can end.
 const LEAD_MS: Millis = 300;
 /// It stays near for so long, or a fifth of a slice, unless its alerts are out sooner.
 const NEAR_MS_MAX: Millis = 2_000;
 const POLL: Duration = Duration::from_millis(20);
-/// Ingest goes on for this long after a close, and for as much of each [`ROUND`] after that. So
-/// neither a backlog of slices nor one that never ends can starve it.
-const GRACE: Duration = Duration::from_secs(3);
+/// Alerts are overdue this long after their close.
+const OVERDUE: Duration = Duration::from_secs(3);
+/// Ingest has a turn at the end of each round, so that no backlog of slices can starve it. With the
+/// usual slices a round ends at a close, so the fixes that are near theirs are not held.
 const ROUND: Duration = Duration::from_secs(10);
+const TURN: Duration = Duration::from_secs(3);
 /// Spans the gaps between stages, and those between heartbeats.
 const BUSY_FOR: Duration = Duration::from_millis(1_500);
 
@@ -37,30 +40,63 @@ fn is_near(settings: &Settings, now_ms: Millis, published: Slice) -> bool {
 pub struct Overdue {
     /// When some node last had work that would go faster without ingest.
     busy_at: Option<Instant>,
-    /// Since when the next slice to publish has been overdue, whichever slice that was.
-    since: Option<Instant>,
 }
 
 impl Overdue {
     /// Takes one node's word, and says whether ingest should pause for a slice that closed so long
     /// ago. A slice that waits for a dead machine keeps no node at work, and pauses nothing.
-    pub fn should_pause(&mut self, is_busy: bool, since_close: Duration) -> bool {
-        let now = Instant::now();
-        self.busy_at = is_busy.then_some(now).or(self.busy_at);
-        self.since = (since_close >= GRACE).then(|| self.since.unwrap_or(now));
-        let is_its_turn = |since: Instant| {
-            (GRACE + (now - since)).as_millis() % ROUND.as_millis() >= GRACE.as_millis()
-        };
-        self.since.is_some_and(is_its_turn) && self.busy_at.is_some_and(|at| now - at < BUSY_FOR)
+    pub fn should_pause(
+        &mut self,
+        is_busy: bool,
+        since_close: Duration,
+        in_round: Duration,
+    ) -> bool {
+        if is_busy {
+            self.busy_at = Some(Instant::now());
+        }
+        let has_work = self.busy_at.is_some_and(|at| at.elapsed() < BUSY_FOR);
+        has_work && since_close >= OVERDUE && in_round < ROUND - TURN
     }
 }
 
 impl BaseNode {
-    pub(crate) fn close_is_near(&self) -> bool {
-        self.known_charter().is_ok_and(|charter| {
-            let now_ms = charter.clock_ms(self.guessed_wall_ms());
-            is_near(&charter.settings, now_ms, self.meters.published.load(Relaxed))
+    pub(crate) fn calendar(&self) -> Option<Calendar> {
+        let settings = self.known_charter().ok()?.settings;
+        let now_ms = self.guessed_ms();
+        let published = self.meters.published.load(Relaxed);
+        Some(Calendar {
+            now_ms,
+            slice_ms: settings.slice_ms,
+            close_ms: settings.close_of(published + 1),
+            is_close_near: is_near(&settings, now_ms, published),
         })
+    }
+
+    pub(crate) fn close_is_near(&self) -> bool {
+        self.calendar().is_some_and(|calendar| calendar.is_close_near)
+    }
+
+    /// Whether the next slice to publish has just closed, and is neither overdue nor near the next close.
+    pub(crate) fn are_fresh_alerts_due(&self) -> bool {
+        let Ok(charter) = self.known_charter() else { return false };
+        let now_ms = self.guessed_ms();
+        let next = self.meters.published.load(Relaxed) + 1;
+        let a_slice = real_span(charter.settings.slice_ms, charter.clock_speed);
+        charter.settings.closed_at(now_ms) == next
+            && since_close(&charter, next, now_ms) < OVERDUE.min(a_slice / 3)
+    }
+
+    pub(crate) fn until_next_close(&self) -> Duration {
+        let Ok(charter) = self.known_charter() else { return Duration::MAX };
+        let now_ms = self.guessed_ms();
+        until_close(&charter, charter.settings.closed_at(now_ms) + 1, now_ms)
+    }
+
+    /// How much of the present [`ROUND`] has passed.
+    pub(crate) fn time_in_round(&self) -> Duration {
+        let Ok(charter) = self.known_charter() else { return Duration::ZERO };
+        let passed = since_close(&charter, 0, self.guessed_ms());
+        Duration::from_millis((passed.as_millis() % ROUND.as_millis()) as u64)
     }
 
     /// For heavy reads. A low priority is not enough, since their bytes also cost the kernel, the
@@ -111,17 +147,20 @@ mod tests {
         let (mut overdue, mut seconds) = (Overdue::default(), Vec::new());
         for second in 0..20 {
             let since_close = Duration::from_secs(late_s(second));
-            seconds.extend(overdue.should_pause(is_busy(second), since_close).then_some(second));
+            let in_round = Duration::from_secs(second % ROUND.as_secs());
+            if overdue.should_pause(is_busy(second), since_close, in_round) {
+                seconds.push(second);
+            }
             tokio::time::advance(Duration::from_secs(1)).await;
         }
         seconds
     }
 
     #[tokio::test(start_paused = true)]
-    async fn ingest_gives_way_only_to_work_and_never_for_good() {
+    async fn ingest_gives_way_only_to_work_and_never_just_before_a_close() {
         assert!(paused(|second| second < 2, |second| second).await.is_empty());
         assert_eq!(paused(|second| second < 5, |second| second).await, [3, 4, 5]);
-        assert_eq!(paused(|_| true, |second| second).await, Vec::from_iter((3..10).chain(13..20)));
+        assert_eq!(paused(|_| true, |second| second).await, Vec::from_iter((3..7).chain(10..17)));
     }
 
     #[tokio::test(start_paused = true)]

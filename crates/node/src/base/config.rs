@@ -119,7 +119,7 @@ pub struct Env {
     /// Runs the few milliseconds of a slice that acknowledgements wait for, so that they never queue
     /// behind longer work.
     pub urgent: Compute,
-    /// Runs detection and checkpoints.
+    /// Runs detection and checkpoints, by their deadlines.
     pub compute: Compute,
     /// Runs readers' work, with what CPU is left.
     pub background: Compute,
@@ -145,7 +145,7 @@ impl Env {
             clock: Arc::new(SystemClock),
             gauges: Arc::new(move || read_gauges(&folder)),
             urgent: Compute::threads("urgent", cores.min(4), 0),
-            compute: Compute::threads("compute", cores, 5),
+            compute: Compute::by_deadline(cores),
             background: Compute::threads("background", cores.min(4), 15),
             fresh_id: rand::random(),
             secret: rand::random(),

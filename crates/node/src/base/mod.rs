@@ -112,7 +112,7 @@ pub fn heartbeat_interval(view: &View) -> Duration {
 impl BaseNode {
     pub fn new(config: NodeConfig, env: Env, store: Store, view: Option<View>) -> Arc<Self> {
         let timing = Timing::with_silence(config.silence);
-        Arc::new_cyclic(|this| Self {
+        let node = Arc::new_cyclic(|this| Self {
             this: this.clone(),
             id: store.node_id(),
             host: Host::new(store, config.address.clone(), env.network.clone(), timing),
@@ -134,7 +134,10 @@ impl BaseNode {
             stop: CancellationToken::new(),
             failure: watch::Sender::new(None),
             runtime: tokio::runtime::Handle::current(),
-        })
+        });
+        let this = node.this.clone();
+        node.env.compute.follow(move || this.upgrade()?.calendar());
+        node
     }
 
     /// Waits for a fault that the node cannot go on from, and names it.

@@ -279,9 +279,7 @@ pub async fn run(node: Arc<ClusterNode>) {
                     node.take_the_time(reading);
                 }
                 node.meters.published.fetch_max(news.published, Relaxed);
-                if let Some(admission) = node.ingest.admission() {
-                    admission.pause_for(age_max(&node, &view) * u32::from(news.give_way));
-                }
+                node.ingest.pause_for(age_max(&node, &view) * u32::from(news.give_way));
                 *node.meters.isolation.lock() = None;
                 if let Some(version) = news.promise {
                     version::promise(&node, version).await;

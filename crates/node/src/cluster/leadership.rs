@@ -92,8 +92,10 @@ fn better_leader(
     let heir =
         placement.wanted.iter().copied().take_while(|id| !fit || *id != node.id).find(is_able)?;
     node.stir();
-    // An election waits for the disks, and a lead that is only misplaced can wait for them.
-    if fit && !(node.is_between_closes(group) && node.disk_is_prompt()) {
+    // An election waits for the disks, and a new leader must first read all its vehicles. A lead that
+    // is only misplaced can wait for a better time.
+    let is_calm = node.disk_is_prompt() && !node.ingest.is_in_a_burst();
+    if fit && !(node.is_between_closes(group) && is_calm) {
         return None;
     }
     Some(heir)

@@ -10,6 +10,7 @@ use std::ops::RangeInclusive;
 use async_trait::async_trait;
 use bytes::Bytes;
 use convoy_core::{Event, Millis, Roster, Settings, Slice, SliceEvents, TripEvent};
+use convoy_detect::Deferred;
 use convoy_history::{Kind, Span};
 use convoy_replica::{GroupId, Machine};
 use convoy_service::ServiceError;
@@ -60,14 +61,37 @@ impl Packed {
 }
 
 /// A run of slices, and the groups before it.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Volume {
     /// The slice before the first.
     pub after: Slice,
-    /// The roster of slice `after`, encoded.
-    pub roster: Bytes,
+    /// The roster of slice `after`, encoded. A large fleet's takes a second to work out, which the log
+    /// must not wait for, so that is left to the first reader: usually the checkpoint.
+    #[serde(with = "settled")]
+    pub roster: Deferred<Bytes>,
     /// Those of its slices that have events.
     pub slices: Vec<Packed>,
+}
+
+impl Default for Volume {
+    fn default() -> Self {
+        Self { after: 0, roster: Deferred::new(Bytes::new()), slices: Vec::new() }
+    }
+}
+
+/// Stores a deferred value as the value.
+mod settled {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::{Bytes, Deferred};
+
+    pub fn serialize<S: Serializer>(value: &Deferred<Bytes>, to: S) -> Result<S::Ok, S::Error> {
+        Bytes::serialize(value, to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Deferred<Bytes>, D::Error> {
+        Bytes::deserialize(from).map(Deferred::new)
+    }
 }
 
 /// The groups after some more slices.
@@ -144,7 +168,7 @@ impl AlertLog {
     pub fn starting_at(first: Slice) -> Self {
         let open = Volume {
             after: first - 1,
-            roster: encode(&Roster::default()).into(),
+            roster: Deferred::new(encode(&Roster::default()).into()),
             slices: Vec::new(),
         };
         Self { published: first - 1, settled: first - 1, open, ..Self::default() }
@@ -225,7 +249,8 @@ impl AlertLog {
     /// Closes the open volume. Returns the files to add, and those to remove because they have
     /// nothing after the `horizon`.
     pub fn file_away(&mut self, horizon: Slice) -> (Vec<(String, Vec<u8>)>, Vec<String>) {
-        let roster = encode(&carry(decode(&self.open.roster), &self.open.slices)).into();
+        let Volume { mut roster, slices, .. } = self.open.clone();
+        roster.defer(move |roster| *roster = encode(&carry(decode(roster), &slices)).into());
         let next = Volume { after: self.published, roster, slices: Vec::new() };
         let Volume { after, roster, slices } = std::mem::replace(&mut self.open, next);
         self.filed.push_back(after);
@@ -240,7 +265,7 @@ impl AlertLog {
         }
         let added = vec![
             (events_file(after), encode(&(FILE_VERSION, slices))),
-            (roster_file(after), encode(&(FILE_VERSION, roster))),
+            (roster_file(after), encode(&(FILE_VERSION, &*roster))),
         ];
         (added, expired)
     }
@@ -305,6 +330,17 @@ mod tests {
         log.settle(100);
         log.publish(101, chunks());
         assert_eq!((log.published, log.settled, log.open.slices.len()), (101, 100, 2));
+    }
+
+    #[test]
+    fn filing_leaves_the_groups_to_be_worked_out_later() {
+        let mut log = AlertLog::starting_at(1);
+        log.publish(
+            1,
+            Bytes::from_static(b"\xff is no list of chunks, and would panic if it were read"),
+        );
+        let (added, _) = log.file_away(0);
+        assert_eq!((added.len(), log.open.after), (2, 1));
     }
 
     #[test]

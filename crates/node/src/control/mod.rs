@@ -427,7 +427,7 @@ impl ControlMachine {
         };
         let (mut filed, add_files, remove_files) =
             change_aside(&self.compute, &self.state, file_away).await;
-        let compute = self.compute.clone();
+        let compute = self.compute.upkeep();
         let save = async move {
             let knowledge = filed.school.knowledge.clone().get().await;
             let parts = school::save_parts(&knowledge, &compute);

@@ -52,6 +52,7 @@ pub(super) fn gateway(node: &IngestNode) -> convoy_service::Result<&Gateway> {
         let gateway = Arc::new(Gateway::new(node, &view));
         node.spawn(forward::run(node.shared(), false));
         node.spawn(forward::run(node.shared(), true));
+        node.spawn(super::hold::run(node.shared(), gateway.clone()));
         node.spawn(late::forward(node.shared(), gateway.clone()));
         gateway
     }))

@@ -5,7 +5,7 @@
 //! There the [`leader`] stamps and commits them. Both ends
 //! merge what is waiting (`queue`), so the calls and log entries do not grow with the requests.
 //!
-//! A gateway's batch `interval` grows with the cluster, under load, and near a [`close`]. No fix
+//! A gateway's batch `interval` grows with the cluster, under load, and near a [close](crate::base::close). No fix
 //! waits for a batch when its own close is near. The fleet has a limit (`newcomers`). A fix that is
 //! [`ahead`] of the clock is not sent on. One whose slice has closed takes another way ([`late`]).
 
@@ -14,6 +14,7 @@ mod alarm_rate;
 mod erased;
 mod forward;
 pub mod gateway;
+mod hold;
 mod interval;
 pub mod late;
 pub mod leader;
@@ -32,12 +33,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{FixBatch, Verdict};
 use convoy_service::Admission;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::queue::{Batch, Outcome, Part, Run};
 use crate::base::BaseNode;
-use crate::base::close;
 use crate::history::HistoryNode;
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::shard::ShardNode;
@@ -62,7 +61,7 @@ pub struct IngestNode {
     forwarder: forward::Forwarder,
     searches: search::Searches,
     leader: leader::Leader,
-    overdue: Mutex<close::Overdue>,
+    hold: hold::Hold,
     rooms: newcomers::Rooms,
     old_orders: unnamed::Cache,
     refusals: refused::Refusals,
@@ -86,7 +85,7 @@ impl IngestNode {
             forwarder: Default::default(),
             searches: Default::default(),
             leader: Default::default(),
-            overdue: Default::default(),
+            hold: Default::default(),
             rooms: Default::default(),
             alarm_rate: Default::default(),
             old_orders: Default::default(),
@@ -97,11 +96,6 @@ impl IngestNode {
     /// `None` until this node has been sent fixes.
     pub fn admission(&self) -> Option<&Admission> {
         self.gateway.get().map(|gateway| &gateway.admission)
-    }
-
-    /// Takes one node's word, and says whether ingest should pause for a slice that closed so long ago.
-    pub fn should_pause(&self, is_busy: bool, since_close: Duration) -> bool {
-        self.overdue.lock().should_pause(is_busy, since_close)
     }
 }
 

@@ -71,7 +71,10 @@ impl Call for ReadRoster {
             return Err(Fault::Elsewhere(None));
         }
         match keeper.shelf(self.slice)? {
-            Shelf::Memory(volume) => Ok((volume.after, volume.roster)),
+            Shelf::Memory(volume) => {
+                let read = move || (volume.after, Bytes::clone(&volume.roster));
+                Ok(node.env.background.run(read).await)
+            }
             Shelf::Filed { after, .. } => {
                 Ok((after, read_file(&node.histories, self.group, &roster_file(after)).await?))
             }

@@ -208,7 +208,7 @@ pub async fn fetch(node: &Arc<ReadNode>, call: ReadFeed) -> Result<FeedPage> {
     }
     tracing::debug!(through, "fetching");
     let is_live = after + 1 == published;
-    let threads = if is_live { &node.env.compute } else { &node.env.background };
+    let threads = if is_live { &node.env.compute.for_last_alerts() } else { &node.env.background };
     let shares = annexes.logs_at(through).into_iter().map(async |group| {
         let share = node.ask_nearest(group, ReadShare { group, after, through }).await?;
         tracing::debug!(through, group, "fetched a share");

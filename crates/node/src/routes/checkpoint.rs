@@ -102,7 +102,7 @@ async fn take(node: &RoutesNode, from: Slice) -> Result<()> {
     try_join_all((0..shards).map(async |shard| {
         let (log, call) = (node.log_of(shard)?, ReadTrips { shard, slice });
         let saved: Bytes = node.call_group(log, &call, Bytes::new(), FETCH_PATIENCE).await?;
-        let part = node.env.compute.run(move || checkpoint.wrap(&saved)).await;
+        let part = node.env.compute.upkeep().run(move || checkpoint.wrap(&saved)).await;
         write_part(node, 1 + shard, part).await
     }))
     .await?;
@@ -112,7 +112,7 @@ async fn take(node: &RoutesNode, from: Slice) -> Result<()> {
             0 => checkpoint.wrap(&knowledge.save_head()),
             _ => checkpoint.wrap(&knowledge.save_part(number - 1 - shards)),
         };
-        write_part(node, number, node.env.compute.run(save).await).await?;
+        write_part(node, number, node.env.compute.upkeep().run(save).await).await?;
     }
     let name = format!("{FOLDER}/{}{slice}", timeline(node)?);
     let finish = move |disk: &dyn Disk| {
@@ -176,7 +176,7 @@ impl Call for ReadTrips {
             is_there.then(|| state.trips.clone())
         });
         let trips = trips.await.ok_or_else(superseded)?;
-        Ok(node.env.compute.run(move || trips.save()).await.into())
+        Ok(node.env.compute.upkeep().run(move || trips.save()).await.into())
     }
 }
 

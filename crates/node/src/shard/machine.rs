@@ -355,7 +355,7 @@ impl ShardMachine {
         let mut storing = self.storing.lock();
         if state.is_backlog_due() && storing.as_ref().is_none_or(JoinHandle::is_finished) {
             let is_stored = |state: &State| state.backlog.is_empty();
-            let store = study(self.compute.clone(), self.state.clone(), is_stored, |_| ());
+            let store = study(self.compute.upkeep(), self.state.clone(), is_stored, |_| ());
             *storing = Some(tokio::spawn(store));
         }
         Bytes::new()
@@ -436,7 +436,7 @@ impl ShardMachine {
         let compute = self.compute.clone();
         *self.settling.lock() = Some(tokio::spawn(async move { compute.run(settle).await }));
 
-        let (make, compute) = (make?, self.compute.clone());
+        let (make, compute) = (make?, self.compute.upkeep());
         let turn = self.checkpoint_turn.clone().lock_owned();
         let write_in_turn = async move {
             let _turn = turn.await;

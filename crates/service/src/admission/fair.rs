@@ -53,7 +53,8 @@ impl<K: Ord> FairQueue<K> {
         self.waiting -= usize::from(self.token(token).queues[flow].remove(key));
     }
 
-    pub fn pop(&mut self) -> Option<K> {
+    /// A flow whose first may not go is passed over.
+    pub fn pop_if(&mut self, may_go: impl Fn(&K) -> bool) -> Option<K> {
         if self.waiting == 0 {
             return None;
         }
@@ -62,7 +63,7 @@ impl<K: Ord> FairQueue<K> {
             used.iter().zip(queues).map(move |(of_flow, queue)| ((of_token, *of_flow), queue))
         });
         let (_, queue) = flows
-            .filter(|(_, queue)| !queue.is_empty())
+            .filter(|(_, queue)| queue.first().is_some_and(&may_go))
             .min_by(|(a, of_a), (b, of_b)| (a, of_a.first()).cmp(&(b, of_b.first())))?;
         self.waiting -= 1;
         queue.pop_first()

@@ -111,7 +111,13 @@ impl Admission {
         !state.waiting.is_empty() || state.window.is_paused(Instant::now())
     }
 
-    /// Lets only a trickle go to the shards for so long, or until the next such call.
+    /// What the shards have lately answered.
+    pub fn fixes_per_s(&self) -> usize {
+        self.0.lock().window.answered_per_s()
+    }
+
+    /// Lets only a trickle go to the shards for so long, or until the next such call. A request whose
+    /// close is at hand is not held.
     pub fn pause_for(&self, span: Duration) {
         self.change(|state, now| state.window.pause(now + span, now));
     }

@@ -243,6 +243,24 @@ fn nothing_passes_in_the_first_half_second_of_a_pause() {
     assert_eq!(sent, [None, None, None, Some(id)]);
 }
 
+#[test]
+fn a_pause_holds_no_request_whose_close_is_at_hand() {
+    let now = Instant::now();
+    let mut window = Window::new(Bounds { fixes_per_s_min: 1_000, fixes_max: 1_000 }, now);
+    window.pause(now + 8 * SECOND, now);
+    let [_far, near] = [FAR, FLIGHT / 2]
+        .map(|left| {
+            let id = window.arrive(Source::default(), 10);
+            assert_eq!(window.grant(now), Some(id), "it may be read");
+            (id, left)
+        })
+        .map(|(id, left)| {
+            window.ready(id, 10, left, now);
+            id
+        });
+    assert_eq!([window.grant(now), window.grant(now)], [Some(near), None]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_light_load_goes_on_through_a_pause() {
     let model = Model::new(200_000);

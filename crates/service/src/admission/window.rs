@@ -91,6 +91,10 @@ impl Window {
         self.backlog.used()
     }
 
+    pub fn answered_per_s(&self) -> usize {
+        self.answered_per_s as usize
+    }
+
     pub fn is_paused(&self, now: Instant) -> bool {
         now < self.paused_until
     }
@@ -194,8 +198,9 @@ impl Window {
     pub fn grant(&mut self, now: Instant) -> Option<Id> {
         self.fade(now);
         let is_held = self.is_paused(now) && now < self.trickle_at;
-        let may_send = !is_held && self.flight.used() < self.worth(FLIGHT);
-        if may_send && let Some((_, id)) = self.flight.pop() {
+        let may_pass = |(deadline, _): &(Instant, Id)| !is_held || *deadline < now + FLIGHT;
+        let has_room = self.flight.used() < self.worth(FLIGHT);
+        if has_room && let Some((_, id)) = self.flight.pop_if(may_pass) {
             let request = self.requests.get_mut(&id).expect("it was queued");
             let share_s =
                 TRICKLE_DIVISOR * request.fixes as f64 / self.bounds.fixes_per_s_min as f64;
@@ -209,7 +214,7 @@ impl Window {
         if self.backlog.used() >= self.worth(span) {
             return None;
         }
-        let Reverse(id) = self.backlog.pop()?;
+        let Reverse(id) = self.backlog.pop_if(|_| true)?;
         let request = self.requests.get_mut(&id).expect("it was queued");
         request.stage = Stage::Reading;
         self.backlog.charge(request.flow, 0, request.fixes);

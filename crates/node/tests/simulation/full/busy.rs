@@ -28,7 +28,8 @@ async fn flood(cluster: &Cluster, fixes_per_s: i32, span_s: i32) -> usize {
     requests.join_all().await.into_iter().flatten().filter(|it| *it == Verdict::Saved).count()
 }
 
-/// Batches stay in a shard's queue after their gateways have given up, and a seal waits behind them too.
+/// Batches stay in a shard's queue after their gateways have given up. The hold after a close drains only
+/// some of it.
 #[test]
 #[should_panic(expected = "F221")]
 fn open_f221_a_flood_of_slow_shards_leaves_no_queue_for_a_seal_to_wait_behind() {
@@ -39,7 +40,10 @@ fn open_f221_a_flood_of_slow_shards_leaves_no_queue_for_a_seal_to_wait_behind() 
     });
     let (at_first, later) = saved[0];
     assert!(at_first < 400_000, "it is no overload");
-    assert!(later > at_first / 2, "F221: {at_first} fixes were saved at first, and then {later}");
+    assert!(
+        later > at_first * 9 / 10,
+        "F221: {at_first} fixes were saved at first, and then {later}"
+    );
 }
 
 /// Every reading of a clock is then over half a second wide.
