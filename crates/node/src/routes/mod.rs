@@ -74,10 +74,7 @@ pub fn assess<'a>(
     knowledge: &Knowledge,
 ) -> MappedMutexGuard<'a, Assessment> {
     let fleet = ShardFleet::new(&state.shard, segments);
-    let mut kept = state.assessment.lock();
-    if kept.is_none() {
-        *kept = state.brief.lock().take().map(|brief| state.trips.take_brief(&brief));
-    }
+    let kept = state.assessment.lock();
     MutexGuard::map(kept, |kept| match kept {
         Some(earlier) => {
             state.trips.revise(earlier, &fleet, knowledge);
@@ -113,9 +110,6 @@ pub async fn outcome(
         let segments = state.segments.lock().clone().filter(|_| is_final)?;
         let (mut kept, fleet) = (state.assessment.lock(), ShardFleet::new(&state.shard, &segments));
         let assessment = kept.as_mut()?;
-        if assessment.is_brief() {
-            *assessment = state.trips.assess(slice, &fleet, &knowledge);
-        }
         if let Some(published) = &published {
             state.trips.abide_by(published, assessment, &knowledge);
         }

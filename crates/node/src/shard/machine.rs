@@ -67,8 +67,6 @@ pub struct State {
     pub segments: Mutex<Option<Arc<Segments>>>,
     /// Likewise, the looks at its trips.
     pub assessment: Mutex<Option<Assessment>>,
-    /// And on an understudy, the source's brief of its own looks.
-    pub brief: Mutex<Option<Bytes>>,
 }
 
 /// What can be known of the state without waiting for it.
@@ -127,7 +125,6 @@ impl State {
             archive,
             segments: Mutex::default(),
             assessment: Mutex::default(),
-            brief: Mutex::default(),
         }
     }
 
@@ -208,7 +205,6 @@ impl State {
         }
         *self.segments.get_mut() = None;
         *self.assessment.get_mut() = None;
-        *self.brief.get_mut() = None;
         let (settle_labels, trips) = (self.shard.settler(), self.trips.clone());
         let settle_sleepers = self.sleepers.settler();
         move || {

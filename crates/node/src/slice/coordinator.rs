@@ -27,7 +27,7 @@ use super::patience::until_lost;
 use super::spare_time::spare_time;
 use super::survey::Findings;
 use super::suspicion::{Suspicion, spare};
-use super::{empty, overdue, rehearsal, survey};
+use super::{empty, overdue, survey};
 use crate::base::version;
 use crate::clock::{real_span, since_close, until_close};
 use crate::codec::encode;
@@ -329,9 +329,6 @@ impl Coordinator<'_> {
     ) -> Result<(Run, Arc<Layout>)> {
         let layout =
             Arc::new(Layout::choose(findings, topology, &self.charter, slice, self.continuity()));
-        if self.until_close(slice) > self.head_start / 2 {
-            rehearsal::call_understudies(self.node, slice, &layout);
-        }
         self.head_start = Duration::from_millis(300) + 2 * layout.early_work;
         self.runs += 1;
         let patience = self.node.patience(slice);

@@ -46,9 +46,6 @@ pub struct Layout {
     pub lives: Vec<u64>,
     /// By part. A part's owner clusters its cell, and later reduces a share of the candidates.
     pub owners: Vec<Address>,
-    /// Shards, each with the node that would replace its source. Only the coordinator needs them.
-    #[serde(skip)]
-    pub understudies: Vec<(usize, Address)>,
     /// About how long a core works before the close. Only the node that chose the layout needs it.
     #[serde(skip)]
     pub early_work: Duration,
@@ -72,9 +69,7 @@ impl Layout {
         let rule = charter.at(slice);
         let plan = Plan::weighted(&rule.settings, &sample, &weights);
         let address = |id: &NodeId| topology.nodes[id].address.clone();
-        let understudy = |(shard, source)| Some((shard, address(&casting.spare(shard, source)?)));
         Self {
-            understudies: sources.iter().copied().enumerate().filter_map(understudy).collect(),
             sources: sources.iter().map(address).collect(),
             lives: sources.iter().map(|id| findings.lives[id]).collect(),
             owners: owners.iter().map(address).collect(),
@@ -179,8 +174,8 @@ impl<'a> Casting<'a> {
     }
 
     /// A fair spread of copies that are up to date, keeping what work has been done. A follower is
-    /// better than the leader, whose acknowledgements would wait while it works. Each source's
-    /// understudies are spread too, so that the survivors share its loss.
+    /// better than the leader, whose acknowledgements would wait while it works. The other
+    /// followers of each source's shards are spread too, so that the survivors share its loss.
     fn sources(&self) -> Vec<NodeId> {
         let (copies, quotas) = (&self.findings.copies, self.quotas());
         let coldness = |copy: &Standpoint| (!copy.in_use, !copy.warm);
@@ -271,9 +266,9 @@ mod tests {
         let casting = Casting::new(&findings, &topology, 0);
         let mut pairs = BTreeMap::<_, usize>::new();
         for (shard, source) in casting.sources().into_iter().enumerate() {
-            let understudy = casting.spare(shard, source).unwrap();
-            assert!(![source, understudy].contains(&(shard as NodeId % 3)));
-            *pairs.entry((source, understudy)).or_default() += 1;
+            let spare = casting.spare(shard, source).unwrap();
+            assert!(![source, spare].contains(&(shard as NodeId % 3)));
+            *pairs.entry((source, spare)).or_default() += 1;
         }
         assert_eq!(Vec::from_iter(pairs.into_values()), [2; 6]);
     }

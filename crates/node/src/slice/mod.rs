@@ -45,8 +45,6 @@ crate::rpc::calls! {
     80 => survey::Survey,
     81 => task::Task,
     82 => post::Deliver,
-    83 => rehearsal::Brief,
-    84 => rehearsal::Rehearse,
     85 => hedge::Adopt,
     86 => empty::AskIfEmpty,
 }

@@ -138,7 +138,7 @@ impl Step<'_> {
         let ((contents, routing), provisional) = copy.machine.study(scatter).await?;
         let amend = async {
             let (amendments, routing) = match provisional {
-                Some(sent) => self.amend(shard, &copy, sent, routing).await?,
+                Some(sent) => self.amend(&copy, sent, routing).await?,
                 None => (vec![Bytes::new(); self.layout.owners.len()], routing),
             };
             self.node.mailbox.keep(run, |desk| desk.routings.insert(shard, routing))?;
@@ -151,13 +151,12 @@ impl Step<'_> {
     /// Waits for the seal, and works out what has changed since the segments were `sent`.
     async fn amend(
         &self,
-        shard: usize,
         copy: &ShardCopy,
         sent: Arc<Segments>,
         routing: Routing,
     ) -> Result<(Vec<Bytes>, Routing)> {
         let (run, layout) = (self.run, self.layout.clone());
-        rehearsal::until_sealed(self.node, shard, copy, run).await?;
+        rehearsal::until_sealed(self.node, copy, run).await?;
         tracing::debug!(run.slice, run.number, "sealed");
         let amend = move |state: &State| {
             let sealed = segments(state, run.slice)?;
