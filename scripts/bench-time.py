@@ -38,13 +38,19 @@ PHASES = [
     ("routes scored", "nodes", "done Report"),
 ]
 
+# Addresses, and the names of types, which say nothing of what a function does.
+NOISE = re.compile(r"\t *[0-9a-f]+ (<<convoy_node::compute.*)?|::<.*")
 # A sample goes to the first kind whose pattern its thread's name or its stack matches.
 KINDS = [
     ("disk", r"ext4_|jbd2|blk_|submit_bio|fdatasync|vfs_fsync|unlink"),
     ("sending", r"tcp_|sock_|net_rx|ring_core|aes_gcm|rustls::"),
     ("computing: page faults", r"asm_exc_page_fault|madvise"),
-    ("computing: archive", r"archive|::history::(?!History)|[uU]nfiled|[cC]apture"),
     ("computing: storing fixes", r"ingest_backlog|store_backlog"),
+    ("computing: sleepers", r"::sleepers::"),
+    (
+        "computing: archive",
+        r"::archive|node::history::(?!machine)|convoy_history|[uU]nfiled|[cC]apture",
+    ),
     ("computing: second judgement", r"second_segments|rescatter|rejudge"),
     ("computing: advancing", r"::advance|::settle"),
     ("computing: routes", r"convoy_routes|convoy_node::routes"),
@@ -116,7 +122,7 @@ def read_profile(folder: Path, timetable: Any) -> list[Sample]:
             kind = "idle, in an fsync" if syncing[node] else "idle"
             samples.append(Sample(at, node, kind))
         else:
-            stack = name + re.sub(r"\n\s+[0-9a-f]+", "", record[found.end() :])
+            stack = name + re.sub(NOISE, "", record[found.end() :])
             if stack not in kinds:
                 kinds[stack] = next(k for k, rule in KINDS if re.search(rule, stack))
             samples.append(Sample(at, node, kinds[stack]))
@@ -182,8 +188,12 @@ class Trace:
         row("at the client", unit, *(round(s * 1e3) for s in waits), "")
 
     def print_cores(self, slices: list[int]) -> None:
-        """What the working nodes' cores did, in each phase, until its last was through."""
+        """What the working nodes' cores did, in each phase, until its last was through.
+
+        The last columns share the whole out by node.
+        """
         columns: dict[str, Counter[str]] = defaultdict(Counter)
+        by_node: dict[str, Counter[str]] = defaultdict(Counter)
         for number in slices:
             nodes = {it.node for it in self.ends(number, "done Report")}
             start = float(close_of(number))
@@ -193,10 +203,13 @@ class Trace:
                 *ends[2:],
                 ("fed", start + self.waits_s[number]),
             ]:
-                kinds = [it.kind for it in self.between(start, end) if it.node in nodes]
-                columns[name].update(kinds)
+                for sample in self.between(start, end):
+                    if sample.node in nodes:
+                        columns[name][sample.kind] += 1
+                        by_node[f"node {sample.node}"][sample.kind] += 1
                 start = max(start, end)
         columns["all"] = sum(columns.values(), Counter())
+        columns |= sorted(by_node.items())
         heading("core-ms a slice, until", *columns)
         scale = SAMPLE_S * 1e3 / len(slices)
         for kind, _ in columns["all"].most_common():

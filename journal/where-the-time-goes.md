@@ -1,0 +1,88 @@
+# Where the time goes
+
+The main job is to publish a closed slice's alerts while fixes pour in. These tables follow it from the close to the client, and are made again after each big change.
+
+    RUSTFLAGS="-C force-frame-pointers=yes" cargo build --release
+    scripts/bench-capacity.py backlog target/release/convoy --vehicles 8000000 --seed 5 \
+        --warm-up-s 250 --healthy-s 30 --down-s 30 --back-s 10 --trace --keep DIR
+    scripts/bench-time.py DIR
+
+Three nodes have two pinned cores each, TLS and fsync. 40% of the fleet comes back from an outage of 40 s, and the coordinator is killed 50 ms before a close.
+Times are from the nodes' debug logs and the client. What the cores did is from a sample of each every 2 ms, idle ones too, and from a trace of every fsync.
+
+**This is half the target's size.** The target is 16M vehicles, but two constants refuse any beyond 11M, and 8M already miss the 2 s. All three nodes are on one virtual AMD EPYC, so the network has no delay.
+Compilers kept the machine's other 24 cores full. Other programs took only 0.1% of the nodes' cores, but they shared the cache and the memory: a healthy point cost 3,600 and 4,400 ns in two runs, against 2,900 on a calmer day.
+The builds are incremental ones. The route model was empty, and the events were checked only against the planted convoys.
+
+## Commit `1b8bcf52`
+
+One traced run. A second, without the profile, took 4.08 s for the kill's slice and 6.0 to 6.2 s for the next three.
+
+| from the close to the client | took | the limit | times the limit |
+|---|---|---|---|
+| healthy: half, 90% and the last of 15 slices, in both runs | 0.93; 1.45; 1.96 s | 0.05 s | 19 |
+| the kill's slice | **3.81 s** | 0.15 s | 25 |
+| the next three | 7.3; 6.4; 4.4 s | 0.07 s | 60 to 100 |
+
+**How the limit is counted.** After the close, each vehicle needs at least this, at the speeds that were measured on one such core:
+
+| | ns |
+|---|---|
+| reading its 160 bytes of recent fixes, at 25 GB/s | 6 |
+| writing, sorting and reading its segment of 28 bytes: four copies, at 14 GB/s | 8 |
+| for the half that go to the other node, encrypting and decrypting that at 3.4 GB/s, and two more copies | 10 |
+| one random cache line for its label, in a batch | 8 |
+
+That is 32 ns, or 0.26 core-seconds: 0.04 s on six cores, and 0.06 s on four. Two commits add about 0.01 s, and the election took 0.08 s.
+No program gets near this, since it counts no arithmetic. A prototype of the stages alone needed 165 ns a vehicle in such a burst, which would be **0.4 s** with the election. That is the nearer yardstick.
+
+### The kill's slice
+
+Two nodes are too few for a 90%, so the first phases are counted over shards and cells. The last five columns share out the two nodes' cores, from the end of the phase before until the last was through.
+
+| ms after the close | over | 50% | 90% | last | computing the slice | computing for ingest and others | sending | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| sealed, and changes sent | 12 shards | 560 | 962 | 1,040 | 22% | 51% | 8% | 3% | 16% |
+| clustered | 2 nodes | 1,506 | 2,160 | 2,160 | 24% | 57% | 7% | 3% | 9% |
+| stitched and labelled | 2 nodes | 2,197 | 2,496 | 2,496 | 3% | 62% | 7% | 5% | 23% |
+| nominated | 2 nodes | 2,970 | 3,153 | 3,153 | 27% | 48% | 6% | 4% | 15% |
+| chained | 2 nodes | 3,397 | 3,612 | 3,612 | 64% | 25% | 5% | 0% | 6% |
+| routes scored | 2 nodes | 3,592 | 3,730 | 3,730 | 26% | 26% | 0% | 0% | 48% |
+| at the client | | | | 3,805 | | | | | |
+| **all: 15.2 core-seconds** | | | | | **26%** | **50%** | **7%** | **3%** | **14%** |
+
+- **Computing the slice** was 4.0 core-seconds: clusters 1.4, routes 1.0, chains 1.0 and segments 0.6.
+- **Other computing** was 7.6: storing fixes 2.2, verdicts and packing 1.9, parsing 1.4, Raft and calls 1.1, and the feed and triage 0.6.
+- **Disk** is 0.28 of the kernel's work, and 0.16 of idle cores while their node had an fsync under way.
+- **Waiting** is an idle core with no fsync under way. A little is the election and the survey. Nearly all the rest is one node's wait for the other's letters.
+
+**Why the last were last: more work.** The new coordinator was last in every phase but the routes. Both nodes spent the same on the slice, 2.0 core-seconds each.
+But it had also won all four of the dead node's shards, and so spent 1.57 on verdicts against 0.37, and it ran triage, for 0.52 against 0.07. It was idle for 0.15 core-seconds, and the other node for 2.14.
+The tail of the seals is that node's six shards, which ended from 0.56 to 1.04 s, against 0.34 to 0.57. No machine was slower, and no second fault came.
+
+### The other slices
+
+| ms after the close: 50%, 90%, last | over | healthy, 3 slices | the two after the kill's |
+|---|---|---|---|
+| sealed, and changes sent | 36 and 24 shards | 159; 255; 288 | 3,960; 4,621; 4,948 |
+| clustered | 7 and 4 nodes | 641; 718; 718 | 5,027; 5,755; 5,755 |
+| nominated | likewise | 985; 1,063; 1,063 | 5,437; 6,330; 6,330 |
+| routes scored | likewise | 1,306; 1,487; 1,487 | 6,330; 7,194; 7,194 |
+| at the client | slices | 1,454; 1,959; 1,959 | 6,407; 7,332; 7,332 |
+
+These three healthy slices were the slowest of the 15. Two of them ran on two nodes, since the coordinator had taken the third for dead for a moment. In them the cores were idle for 18% of the time, and 36% went to the slice.
+
+**The slices after the kill's are the slowest, and begin late.** Their cores were idle for 5% of the time. The kill's second judgement alone took 5.3 core-seconds, against 1.0 when healthy.
+Advancing, checkpoints and filing the alerts then ran past the next close, in the same queue as the stages.
+
+| acknowledgements, from the warm-up's end | typical | slowest 1% | slowest |
+|---|---|---|---|
+| this run | 183 ms | 4.7 s | 8.6 s |
+| the other | 166 ms | 4.9 s | 17.4 s |
+
+In the other run, 3,650 timely fixes ended as `late`.
+
+### What follows
+
+The machines were busy, and half of their work could have waited. So alerts should go first, and then each stage must get less to do.
+The profile also shows two passes over every vehicle that earlier ones lacked, each as dear as the segments: finding the vehicles that pause (0.3 of six cores), and counting for triage (0.2 to 0.4).
