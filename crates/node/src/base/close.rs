@@ -25,6 +25,8 @@ const OVERDUE: Duration = Duration::from_secs(3);
 /// usual slices a round ends at a close, so the fixes that are near theirs are not held.
 const ROUND: Duration = Duration::from_secs(10);
 const TURN: Duration = Duration::from_secs(3);
+/// A larger batch is a platform's, which may nearly always have some alarm in it.
+const REPORT_FIXES_MAX: usize = 16;
 /// Spans the gaps between stages, and those between heartbeats.
 const BUSY_FOR: Duration = Duration::from_millis(1_500);
 
@@ -111,8 +113,12 @@ impl BaseNode {
         }
     }
 
-    /// The real time until the first of these fixes becomes late, of those that are not late yet.
+    /// The real time until the first of these fixes becomes late, of those that are not late yet. A
+    /// tracker's own report of an alarm has none.
     pub(crate) fn time_left(&self, fixes: &FixBatch) -> Duration {
+        if fixes.has_alarms() && fixes.len() <= REPORT_FIXES_MAX {
+            return Duration::ZERO;
+        }
         let Ok(charter) = self.known_charter() else { return Duration::MAX };
         let (settings, now_ms) = (&charter.settings, charter.clock_ms(self.guessed_wall_ms()));
         let open_from_ms = settings.end_of(settings.closed_at(now_ms));

@@ -170,9 +170,12 @@ impl BaseNode {
         self.disk_delay() <= DISK_DELAY_PROMPT
     }
 
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        self.meters.readings.lock().gauges.memory_bytes
+    }
+
     pub(crate) fn memory_pressure(&self) -> Option<Pressure> {
-        let used = self.meters.readings.lock().gauges.memory_bytes;
-        match used.saturating_sub(self.config.memory_bytes_max) {
+        match self.memory_bytes().saturating_sub(self.config.memory_bytes_max) {
             0 => None,
             1..=OVERRUN_BYTES => Some(Pressure::Memory),
             _ => Some(Pressure::MemoryOverrun),

@@ -13,13 +13,14 @@ use convoy_core::{Fix, FixBatch, Millis, ShardMap, Verdict};
 use convoy_history::{LATE_AGE_MS_MAX, Tombstones};
 use convoy_net::Lane;
 use convoy_service::{Ingested, ServiceError};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::IngestNode;
 use super::gateway::{Gateway, gather, split};
-use super::leader::{pressure, stamp};
+use super::leader::{room, stamp};
 use super::queue::{Batch, Queue, Wave};
 use super::search::{PATIENCE, call_leader};
 use super::unnamed::{self, Orders};
@@ -31,6 +32,9 @@ use crate::shard::{ShardCopy, State};
 
 /// So many rows may be under way from a gateway however busy it is.
 const TRICKLE_ROWS: usize = 2_000;
+/// And no more than that set out in this time while it is busy. Beyond the fleet's limit, every refused
+/// fix comes back as a late one.
+const TRICKLE_SPAN: Duration = Duration::from_millis(100);
 /// So many more may be while it has time, for each core.
 const BULK_ROWS_A_CORE: usize = 20_000;
 /// So many times those may be waiting for their turn, or under way.
@@ -49,6 +53,8 @@ const UNFILED_BYTES_MAX: u64 = 32 << 20;
 pub struct LateLane {
     queue: Queue,
     trickle: Semaphore,
+    /// When the rows that have trickled while it was busy will have had their time.
+    trickled_until: Mutex<Instant>,
     bulk: Semaphore,
     bulk_rows: usize,
     held: Semaphore,
@@ -60,10 +66,23 @@ impl LateLane {
         Self {
             queue: Queue::default(),
             trickle: Semaphore::new(TRICKLE_ROWS),
+            trickled_until: Mutex::new(Instant::now()),
             bulk: Semaphore::new(bulk_rows),
             bulk_rows,
             held: Semaphore::new(BULKS_HELD * bulk_rows),
         }
+    }
+
+    /// Books so many rows against the pace of a busy gateway, unless they would pass it.
+    fn may_trickle(&self, rows: usize) -> bool {
+        let now = Instant::now();
+        let mut until = self.trickled_until.lock();
+        let end = now.max(*until) + TRICKLE_SPAN * rows as u32 / TRICKLE_ROWS as u32;
+        let fits = end <= now + TRICKLE_SPAN;
+        if fits {
+            *until = end;
+        }
+        fits
     }
 
     /// A turn for so many rows, if one comes in time. It lasts until the permits are dropped.
@@ -74,7 +93,9 @@ impl LateLane {
         is_busy: impl Fn() -> bool,
     ) -> Option<Vec<SemaphorePermit<'_>>> {
         let up_to = |rows_max: usize| rows.min(rows_max) as u32;
-        if let Ok(permit) = self.trickle.try_acquire_many(up_to(TRICKLE_ROWS + 1)) {
+        if let Ok(permit) = self.trickle.try_acquire_many(up_to(TRICKLE_ROWS + 1))
+            && (!is_busy() || self.may_trickle(rows))
+        {
             return Some(vec![permit]);
         }
         let held = self.held.try_acquire_many(up_to(BULKS_HELD * self.bulk_rows)).ok()?;
@@ -248,7 +269,8 @@ async fn commit(
     let room_bytes = room_bytes.min(UNFILED_BYTES_MAX);
     let wants_room = unfiled_bytes + kept.as_bytes().len() as u64 >= room_bytes / 2;
     let header = LateHeader { received_ms, erased_before_ms: catalog.erased_before_ms, wants_room };
-    let has_room = has_time && unfiled_bytes < room_bytes && pressure(node, copy, false).is_none();
+    let has_room =
+        has_time && unfiled_bytes < room_bytes && room(node, copy).pressure(false).is_none();
     let is_kept = has_room
         && match copy.propose_late(header, &kept).await {
             Err(Fault::Service(ServiceError::Overloaded(_))) => false,
@@ -307,15 +329,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "N25")]
-    async fn open_n25_late_fixes_take_little_of_a_gateway_that_refuses_timely_ones() {
+    async fn late_fixes_take_little_of_a_gateway_that_refuses_timely_ones() {
         let (lane, mut rows) = (LateLane::new(1), 0);
         for _ in 0..50 {
             let turn = lane.take_turn(TRICKLE_ROWS, Duration::ZERO, || true).await;
             sleep(Duration::from_millis(20)).await;
             rows += TRICKLE_ROWS * usize::from(turn.is_some());
         }
-        assert!(rows <= 10 * TRICKLE_ROWS, "N25: {rows} late rows passed in a second");
+        assert!(rows <= 10 * TRICKLE_ROWS, "{rows} late rows passed in a second");
     }
 
     #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_core::{FixBatch, Millis, Slice, Verdict};
+use convoy_core::{FixBatch, Millis, Verdict};
 use convoy_service::ServiceError;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -13,6 +13,7 @@ use super::IngestNode;
 use super::interval::{LOADED, Load};
 use super::newcomers;
 use super::queue::{Batch, Outcome, Part, Queue, Wave};
+use super::room::{CopyRoom, Room};
 use crate::base::replicas::require_leading;
 use crate::clock::{Bounds, TOLERANCE_MS, real_span, until_close};
 use crate::codec::Verdicts;
@@ -23,11 +24,6 @@ use crate::shard::{Command, ShardCopy};
 /// How long after the first call of a wave the other gateways' are waited for.
 const LINGER: Duration = Duration::from_millis(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// With this many closed slices still to detect, a shard takes no more fixes.
-const LAG_SLICES_MAX: Slice = 360;
-/// From this many on, it takes them only while half of the memory is free, since they stay there until
-/// they are detected, and catching up needs room.
-const LONG_LAG_SLICES: Slice = 30;
 
 /// The fixes on their way into the logs that this node leads.
 #[derive(Default)]
@@ -65,41 +61,33 @@ fn agreed_ms(node: &IngestNode, copy: &ShardCopy) -> Result<Bounds> {
 
 fn admit(node: &IngestNode, copy: &ShardCopy, is_light: bool) -> Result<()> {
     require_leading(&copy.replica)?;
-    let progress = *copy.machine.progress.borrow();
-    let lagging = match progress.sealed - progress.next {
-        ..LONG_LAG_SLICES => false,
-        LONG_LAG_SLICES..LAG_SLICES_MAX => {
-            node.readings().memory_bytes > node.config.memory_bytes_max / 2
-        }
-        _ => true,
-    };
-    let lagging = lagging.then(|| "detection is too far behind".into());
-    match lagging.or_else(|| pressure(node, copy, is_light).map(|it| it.to_string())) {
-        Some(cause) => Err(ServiceError::Overloaded(cause).into()),
+    match room(node, copy).refusal(is_light) {
+        Some(refusal) => Err(ServiceError::Overloaded(refusal.to_string()).into()),
         None => Ok(()),
     }
 }
 
-/// Why a shard should store no more fixes: some copy has no room, and those that do have room,
-/// and answer, are no majority. A single copy counts if this shard's own fixes have taken it far
-/// past its memory, since that passes as they expire. For light tokens there is always memory.
-pub(super) fn pressure(node: &IngestNode, copy: &ShardCopy, is_light: bool) -> Option<Pressure> {
-    let (voters, mut known) = (copy.replica.state().voters, Vec::new());
-    for (&id, address) in voters.iter() {
+pub(super) fn room(node: &IngestNode, copy: &ShardCopy) -> Room {
+    let of_copy = |(&id, address)| {
         let said = match id == node.id {
             true => Some(node.pressure()),
             false => node.peers.pressure(id),
         };
         match said {
-            Some(Some(Pressure::Memory | Pressure::MemoryOverrun)) if is_light => known.push(None),
-            Some(Some(cause @ Pressure::MemoryOverrun)) if node.overfills(copy, address) => {
-                return Some(cause);
+            None => CopyRoom::Unheard,
+            Some(None) => CopyRoom::Ample,
+            Some(Some(Pressure::MemoryOverrun)) if node.overfills(copy, address) => {
+                CopyRoom::Overfilled
             }
-            said => known.extend(said),
+            Some(Some(pressure)) => CopyRoom::Short(pressure),
         }
+    };
+    let progress = *copy.machine.progress.borrow();
+    Room {
+        slices_waiting: progress.sealed - progress.next,
+        is_half_of_memory_used: node.memory_bytes() > node.config.memory_bytes_max / 2,
+        copies: copy.replica.state().voters.iter().map(of_copy).collect(),
     }
-    let with_room = known.iter().filter(|pressure| pressure.is_none()).count();
-    known.into_iter().flatten().next().filter(|_| with_room <= voters.len() / 2)
 }
 
 /// Commits each batch in its shard's log. They wait for others no longer than `wait_max`.

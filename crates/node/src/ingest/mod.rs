@@ -23,6 +23,7 @@ pub mod newcomers;
 mod queue;
 pub mod refused;
 mod reservation;
+mod room;
 mod search;
 mod unnamed;
 

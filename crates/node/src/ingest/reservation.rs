@@ -3,7 +3,7 @@
 //! A fix stays in memory for about two minutes, so a token's pace says how much it is about to use. The
 //! last part of a shard's room is kept for the tokens whose use will fit there. One that keeps its pace
 //! needs none, since its old fixes expire as the new ones come. A flood never fits, and so stops short of
-//! that part. New vehicles are treated alike.
+//! that part, and of what the tokens that grow less are about to use. New vehicles are treated alike.
 //!
 //! Each shard sees an even sample of every token, so its leader decides alone. `journal/reservation.md` has
 //! the reasons and the figures.
@@ -36,6 +36,8 @@ pub fn room_beside_ids(room: usize, long_id_bytes: usize) -> usize {
 const PACE_SPAN_MS: f64 = 3_000.0;
 /// Its new vehicles are summed over about this long.
 const NEWCOMERS_SPAN_MS: f64 = 30_000.0;
+/// A token that grows by less than one part in so many of the room is small.
+const SMALL_PARTS: f64 = 16.0;
 /// How many accounts a follower learns. Any other token has so small a share that it fits as a new one.
 const ACCOUNTS_PASSED_ON: usize = 32;
 
@@ -72,9 +74,14 @@ struct Fading {
 }
 
 impl Fading {
+    fn at(&self, now_ms: Millis, span_ms: f64) -> f64 {
+        let passed_ms = (now_ms - self.at_ms).max(0);
+        self.sum * (-passed_ms as f64 / span_ms).exp()
+    }
+
     fn add(&mut self, count: usize, now_ms: Millis, span_ms: f64) -> f64 {
-        let passed_ms = (now_ms - std::mem::replace(&mut self.at_ms, now_ms)).max(0);
-        self.sum = self.sum * (-passed_ms as f64 / span_ms).exp() + count as f64;
+        self.sum = self.at(now_ms, span_ms) + count as f64;
+        self.at_ms = now_ms;
         self.sum
     }
 }
@@ -89,11 +96,16 @@ struct Account {
 }
 
 impl Account {
-    /// By how many fixes its holding will grow at most, if so many come before those of a slice expire.
-    fn growth(&self, now: Slice, coming_before: impl Fn(Slice) -> f64) -> f64 {
-        let (mut most, mut expired) = (0.0_f64, 0);
+    /// By how many fixes its holding will grow at most, if it keeps its pace.
+    fn growth(&self, settings: &Settings, now_ms: Millis) -> f64 {
+        let per_ms = self.offered.at(now_ms, PACE_SPAN_MS) / PACE_SPAN_MS;
+        let now = settings.slice_of(now_ms);
+        let held = slices_held(settings);
+        let mut most = 0.0_f64;
+        let mut expired = 0;
         for &(slice, count) in self.taken.iter().chain(&[(now, 0)]) {
-            most = most.max(coming_before(slice) - expired as f64);
+            let until_expiry_ms = settings.end_of(slice + held) - now_ms;
+            most = most.max(per_ms * until_expiry_ms as f64 - expired as f64);
             expired += count;
         }
         most
@@ -119,15 +131,24 @@ impl Ledger {
         settings: &Settings,
         now_ms: Millis,
     ) -> bool {
-        let (account, now) = (self.0.entry(token).or_default(), settings.slice_of(now_ms));
-        let per_ms = account.offered.add(fixes, now_ms, PACE_SPAN_MS) / PACE_SPAN_MS;
-        let ([for_any, most], oldest) = (fill.fix_limits(), now - slices_held(settings));
-        while account.taken.pop_front_if(|(slice, _)| !(oldest..=now).contains(slice)).is_some() {}
-        let left_ms = |slice| settings.end_of(now + slice - oldest) - now_ms;
-        let growth = || account.growth(now, |slice| per_ms * left_ms(slice) as f64);
-        if fill.fixes >= for_any && fill.fixes as f64 + growth() >= most as f64 {
+        let now = settings.slice_of(now_ms);
+        let held = now - slices_held(settings)..=now;
+        let account = self.0.entry(token).or_default();
+        account.offered.add(fixes, now_ms, PACE_SPAN_MS);
+        while account.taken.pop_front_if(|(slice, _)| !held.contains(slice)).is_some() {}
+        let growth = account.growth(settings, now_ms);
+
+        let [for_any, most] = fill.fix_limits().map(|fixes| fixes as f64);
+        let mut taken = fill.fixes as f64;
+        // The whole fleet at its usual pace is always taken. Small tokens spare themselves the sum.
+        if fill.fixes > fill.vehicles * FIXES_A_VEHICLE && growth > most / SMALL_PARTS {
+            let growths = self.0.values().map(|other| other.growth(settings, now_ms));
+            taken += growths.filter(|other| *other < growth).sum::<f64>();
+        }
+        if taken >= for_any && taken + growth >= most {
             return false;
         }
+        let account = self.0.get_mut(&token).expect("it has just been entered");
         match account.taken.back_mut() {
             Some((slice, count)) if *slice >= now => *count += fixes,
             _ => account.taken.push_back((now, fixes)),
@@ -211,10 +232,9 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "N355")]
-    fn open_n355_a_flood_costs_nothing_to_a_large_token_that_began_45_s_before() {
+    fn a_flood_costs_nothing_to_a_large_token_that_began_45_s_before() {
         let [large, _] = refusals([(9_000, 155..900), (500_000, 200..600)]);
-        assert_eq!(large.len(), 0, "N355: so many of its requests were refused");
+        assert_eq!(large.len(), 0, "so many of its requests were refused");
     }
 
     #[test]
