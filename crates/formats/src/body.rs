@@ -1,11 +1,8 @@
 //! Request bodies. A `received` column is ignored: only the receiver's clock sets that time.
 
 use std::borrow::Cow;
-use std::hash::{BuildHasher, Hasher};
 
 use convoy_core::{Alarms, Fix, FixBatch, Vehicle};
-use foldhash::HashMap;
-use foldhash::fast::RandomState;
 
 pub use crate::binary::encode as encode_binary;
 use crate::refusal::Cause;
@@ -101,58 +98,10 @@ impl Parsed {
         }
     }
 
-    /// Of the fixes that give one vehicle several positions at one time, puts the smallest (lat, lon)
-    /// first. A shard keeps the first, so the order of the rows then decides nothing.
+    /// See [`FixBatch::put_winners_first`].
     pub fn put_winners_first(&mut self) {
-        if !has_later_winner(&self.fixes) {
-            return;
-        }
-        let mut rows: Vec<_> = self.fixes.iter().zip(self.indexes.iter().copied()).collect();
-        let mut firsts = HashMap::default();
-        for at in 0..rows.len() {
-            let ((vehicle, fix), _) = rows[at];
-            let first = *firsts.entry((vehicle, fix.time_ms)).or_insert(at);
-            if fix.point < rows[first].0.1.point {
-                rows.swap(first, at);
-            }
-        }
-        let mut fixes = FixBatch::default();
-        for ((vehicle, fix), _) in &rows {
-            fixes.push(vehicle, fix).expect("the fix comes from a batch");
-        }
-        self.indexes = rows.iter().map(|&(_, index)| index).collect();
-        self.fixes = fixes;
+        self.fixes.put_winners_first(&mut self.indexes);
     }
-}
-
-/// Whether some fix has the vehicle and the time of an earlier one, and a smaller position.
-/// Most large bodies have plain repeats, and few have that.
-fn has_later_winner(fixes: &FixBatch) -> bool {
-    let (all, state) = (fixes.as_bytes(), RandomState::default());
-    // An open table of the first rows, each as the bytes from its start on. A body has under 4 GiB.
-    let mut firsts = vec![0_u32; (3 * fixes.len()).next_power_of_two()];
-    let (mask, mut left, mut rest) = (firsts.len() - 1, all.len(), all);
-    while let Some((vehicle, fix)) = FixBatch::read_row(&mut rest) {
-        let mut hasher = state.build_hasher();
-        hasher.write(vehicle);
-        hasher.write_i64(fix.time_ms);
-        let mut at = hasher.finish() as usize & mask;
-        loop {
-            let first = FixBatch::read_row(&mut &all[all.len() - firsts[at] as usize..]);
-            match first {
-                Some((id, first)) if first.time_ms != fix.time_ms || id != vehicle => {
-                    at = (at + 1) & mask;
-                    continue;
-                }
-                Some((_, first)) if fix.point < first.point => return true,
-                Some(_) => {}
-                None => firsts[at] = left as u32,
-            }
-            break;
-        }
-        left = rest.len();
-    }
-    false
 }
 
 /// Reads a body. It fails only if the rows cannot be told apart, or nearly all is bad.
@@ -263,26 +212,4 @@ pub fn encode(format: BodyFormat, fixes: &FixBatch) -> Vec<u8> {
     }
     let lines: Vec<&[u8]> = body.trim_ascii_end().split(|&byte| byte == b'\n').collect();
     [b"[", &lines.join(&b',')[..], b"]"].concat()
-}
-
-#[cfg(test)]
-mod tests {
-    use convoy_core::Point;
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn every_later_winner_is_noticed(rows in prop::collection::vec((0..9_u8, 0..9_i64, 1..3), 0..30)) {
-            let mut fixes = FixBatch::default();
-            for &(id, time_ms, lat_e7) in &rows {
-                fixes.push(&[id], &Fix::new(time_ms, Point { lat_e7, lon_e7: 0 })).unwrap();
-            }
-            let wins = |&(id, time_ms, lat_e7): &_| {
-                rows.iter().find(|it| (it.0, it.1) == (id, time_ms)).is_some_and(|it| it.2 > lat_e7)
-            };
-            prop_assert_eq!(has_later_winner(&fixes), rows.iter().any(wins));
-        }
-    }
 }

@@ -4,6 +4,8 @@
 //! flags (1), lat (4) and lon (4), and speed (2), heading (2) and alarms (8)
 //! where the flags say so. A poor accuracy takes the place of the alarms.
 
+mod winners;
+
 use crate::{Alarms, Fix, Invalid, Millis, Point, VEHICLE_BYTES_MAX, check_vehicle};
 
 const HAS_SPEED: u8 = 1;
