@@ -23,7 +23,7 @@ pub mod time;
 mod trip_event;
 
 pub use alarm::Alarms;
-pub use batch::{BatchError, FixBatch, ReceivedBatch};
+pub use batch::{BatchError, BatchSummary, FixBatch, ReceivedBatch};
 pub use delivery::DeliveryId;
 pub use event::{
     Ending, Event, EventType, GroupChange, GroupEvent, GroupId, Kind, SliceEvents, Warning,

@@ -158,7 +158,7 @@ impl ShardMap {
         self.shards
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn shard_of(&self, vehicle: &[u8]) -> usize {
         let hash = vehicle_hash(vehicle);
         match self.starts.partition_point(|(first, _)| *first <= hash) {

@@ -6,6 +6,8 @@
 
 mod winners;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Alarms, Fix, Invalid, Millis, Point, VEHICLE_BYTES_MAX, check_vehicle};
 
 const HAS_SPEED: u8 = 1;
@@ -17,17 +19,53 @@ const ROW_BYTES_MAX: usize = 1 + VEHICLE_BYTES_MAX + FIX_BYTES_MAX;
 /// Nearly every ID fits, a tenant's UUID too.
 const USUAL_VEHICLE_BYTES: usize = 64;
 /// Nearly every row fits. To copy so much and cut it back is cheaper than a copy of any length.
-const USUAL_ROW_BYTES: usize = 48;
+const USUAL_ROW_BYTES: usize = 64;
 
 /// Fixes with their vehicles, every one of which has passed [`Fix::check`]. A sender's batch, and
 /// one of kept rows, may also have [unplaced](Fix::unplaced) alarms.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FixBatch {
     bytes: Vec<u8>,
+    summary: BatchSummary,
+}
+
+/// What a batch knows of its rows. It may travel with them, so that they need not be read again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchSummary {
     len: usize,
     span_ms: Option<(Millis, Millis)>,
     has_alarms: bool,
     has_accuracies: bool,
+}
+
+impl BatchSummary {
+    /// Adds that of further rows.
+    pub fn add(&mut self, other: Self) {
+        self.has_alarms |= other.has_alarms;
+        self.has_accuracies |= other.has_accuracies;
+        other.span_ms.inspect(|&span_ms| self.count(other.len, span_ms));
+    }
+
+    #[inline]
+    fn count(&mut self, rows: usize, (first_ms, last_ms): (Millis, Millis)) {
+        let known = self.span_ms.unwrap_or((first_ms, last_ms));
+        self.span_ms = Some((known.0.min(first_ms), known.1.max(last_ms)));
+        self.len += rows;
+    }
+
+    #[inline(always)]
+    fn note_extras(&mut self, fix: &Fix) {
+        if fix.alarms.bits() != 0 {
+            self.has_alarms |= !fix.alarms.is_empty();
+            self.has_accuracies |= fix.alarms.is_empty();
+        }
+    }
+
+    #[inline(always)]
+    fn note(&mut self, fix: &Fix) {
+        self.count(1, (fix.time_ms, fix.time_ms));
+        self.note_extras(fix);
+    }
 }
 
 /// Fixes with the time at which each was received.
@@ -49,11 +87,11 @@ pub enum BatchError {
 
 impl FixBatch {
     pub fn len(&self) -> usize {
-        self.len
+        self.summary.len
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len == 0
+        self.summary.len == 0
     }
 
     pub fn as_bytes(&self) -> &[u8] {
@@ -71,30 +109,25 @@ impl FixBatch {
 
     pub fn clear(&mut self) {
         self.bytes.clear();
-        (self.len, self.span_ms) = (0, None);
-        (self.has_alarms, self.has_accuracies) = (false, false);
+        self.summary = BatchSummary::default();
     }
 
     /// The earliest and the latest time of its fixes.
     pub fn span_ms(&self) -> Option<(Millis, Millis)> {
-        self.span_ms
+        self.summary.span_ms
     }
 
     pub fn has_alarms(&self) -> bool {
-        self.has_alarms
+        self.summary.has_alarms
     }
 
-    #[inline(always)]
-    fn note_extras(&mut self, fix: &Fix) {
-        if fix.alarms.bits() != 0 {
-            self.has_alarms |= !fix.alarms.is_empty();
-            self.has_accuracies |= fix.alarms.is_empty();
-        }
+    pub fn summary(&self) -> BatchSummary {
+        self.summary
     }
 
     /// Leaves the rows as readers of the binary export know them.
     pub fn forget_accuracies(&mut self) {
-        if self.has_accuracies {
+        if self.summary.has_accuracies {
             for (vehicle, mut fix) in std::mem::take(self).iter() {
                 fix.alarms = if fix.alarms.is_empty() { Alarms::NONE } else { fix.alarms };
                 self.write_row(vehicle, &fix);
@@ -105,7 +138,7 @@ impl FixBatch {
     /// Gives each row that has alarms those that `change` makes of its place, vehicle and fix.
     pub fn change_alarms(&mut self, mut change: impl FnMut(usize, &[u8], &Fix) -> Alarms) {
         let mut end = 0;
-        for place in 0..if self.has_alarms { self.len } else { 0 } {
+        for place in 0..if self.summary.has_alarms { self.summary.len } else { 0 } {
             let mut rest = &self.bytes[end..];
             let (vehicle, fix) = Self::read_row(&mut rest).expect("it has so many rows");
             end = self.bytes.len() - rest.len();
@@ -116,13 +149,6 @@ impl FixBatch {
                 self.bytes[end - bytes.len()..end].copy_from_slice(&bytes);
             }
         }
-    }
-
-    #[inline]
-    fn count(&mut self, rows: usize, (first_ms, last_ms): (Millis, Millis)) {
-        let known = self.span_ms.unwrap_or((first_ms, last_ms));
-        self.span_ms = Some((known.0.min(first_ms), known.1.max(last_ms)));
-        self.len += rows;
     }
 
     /// Checks a fix and adds it.
@@ -151,8 +177,7 @@ impl FixBatch {
         self.bytes.extend_from_slice(&[0; FIX_BYTES_MAX]);
         let length = write_fix(fix, self.bytes.last_chunk_mut().expect("it was just added"));
         self.bytes.truncate(start + length);
-        self.note_extras(fix);
-        self.count(1, (fix.time_ms, fix.time_ms));
+        self.summary.note(fix);
     }
 
     /// Adds fixes up to the first that [`Self::push`] would refuse, and gives their count. Each comes with
@@ -187,20 +212,18 @@ impl FixBatch {
             end += 1 + id_bytes + write_fix(fix, behind);
             (count, first_ms, last_ms) =
                 (count + 1, first_ms.min(fix.time_ms), last_ms.max(fix.time_ms));
-            self.note_extras(fix);
+            self.summary.note_extras(fix);
         }
         self.bytes.truncate(end);
         if count > 0 {
-            self.count(count, (first_ms, last_ms));
+            self.summary.count(count, (first_ms, last_ms));
         }
         count
     }
 
     pub fn append(&mut self, other: &Self) {
         self.bytes.extend_from_slice(&other.bytes);
-        self.has_alarms |= other.has_alarms;
-        self.has_accuracies |= other.has_accuracies;
-        other.span_ms.inspect(|&span_ms| self.count(other.len, span_ms));
+        self.summary.add(other.summary);
     }
 
     /// Each fix with its vehicle's ID, which is UTF-8.
@@ -216,51 +239,62 @@ impl FixBatch {
     }
 
     /// Deals the fixes out to `count` batches, keeping their order.
-    pub fn split(&self, count: usize, choose: impl FnMut(&[u8]) -> usize) -> Vec<Self> {
-        let capacity = self.bytes.len() / count * 5 / 4;
+    pub fn split(&self, count: usize, mut choose: impl FnMut(&[u8]) -> usize) -> Vec<Self> {
+        let capacity = self.bytes.len() / count * 5 / 4 + USUAL_ROW_BYTES;
         let part = |_| Self { bytes: Vec::with_capacity(capacity), ..Self::default() };
         let mut parts: Vec<Self> = (0..count).map(part).collect();
-        self.deal(&mut parts, choose);
+        let (mut row, mut rest) = (self.as_bytes(), self.as_bytes());
+        while let Some((vehicle, fix)) = Self::read_row(&mut rest) {
+            parts[choose(vehicle)].copy_row(row, row.len() - rest.len(), &fix);
+            row = rest;
+        }
         parts
     }
 
-    fn deal(&self, parts: &mut [Self], mut choose: impl FnMut(&[u8]) -> usize) {
-        let (mut row, mut rest) = (self.as_bytes(), self.as_bytes());
-        while let Some((vehicle, fix)) = Self::read_row(&mut rest) {
-            let (part, length) = (&mut parts[choose(vehicle)], row.len() - rest.len());
-            let end = part.bytes.len() + length;
-            match row.first_chunk::<USUAL_ROW_BYTES>().filter(|_| length <= USUAL_ROW_BYTES) {
-                Some(usual) => part.bytes.extend_from_slice(usual),
-                None => part.bytes.extend_from_slice(&row[..length]),
-            }
-            part.bytes.truncate(end);
-            part.count(1, (fix.time_ms, fix.time_ms));
-            part.note_extras(&fix);
-            row = rest;
+    /// Adds the row with which some bytes of another batch start.
+    #[inline(always)]
+    fn copy_row(&mut self, from: &[u8], length: usize, fix: &Fix) {
+        let end = self.bytes.len() + length;
+        match from.first_chunk::<USUAL_ROW_BYTES>().filter(|_| length <= USUAL_ROW_BYTES) {
+            Some(usual) => self.bytes.extend_from_slice(usual),
+            None => self.bytes.extend_from_slice(&from[..length]),
         }
+        self.bytes.truncate(end);
+        self.summary.note(fix);
     }
 
     /// The fixes whose places are marked.
     pub fn select(&self, is_chosen: &[bool]) -> Self {
-        let (mut parts, mut marks) = (<[Self; 2]>::default(), is_chosen.iter());
+        let (mut chosen, mut rest) = (Self::default(), self.as_bytes());
         let rows = is_chosen.iter().filter(|it| **it).count();
-        parts[1].reserve(rows * (self.bytes.len() / self.len.max(1) + 1));
-        self.deal(&mut parts, |_| usize::from(marks.next() == Some(&true)));
-        let [_, chosen] = parts;
+        chosen.reserve(rows * (self.bytes.len() / self.len().max(1) + 1));
+        for &is_chosen in is_chosen {
+            let row = rest;
+            let Some((_, fix)) = Self::read_row(&mut rest) else { break };
+            if is_chosen {
+                chosen.copy_row(row, row.len() - rest.len(), &fix);
+            }
+        }
         chosen
+    }
+
+    /// Puts a batch together again from its bytes and its summary, without a look at the rows.
+    pub fn from_parts(bytes: Vec<u8>, summary: BatchSummary) -> Self {
+        let batch = Self { bytes, summary };
+        debug_assert_eq!(Self::from_bytes(batch.bytes.clone()).ok().as_ref(), Some(&batch));
+        batch
     }
 
     /// Reads back what [`Self::as_bytes`] gave, checking every row.
     pub fn from_bytes(bytes: Vec<u8>) -> Result<Self, BatchError> {
         let (mut rest, mut batch) = (bytes.as_slice(), Self::default());
         while !rest.is_empty() {
-            let len = batch.len;
+            let len = batch.summary.len;
             let (vehicle, fix) = Self::read_row(&mut rest).ok_or(BatchError::Malformed(len))?;
             check_vehicle(vehicle)
                 .and(fix.check_any())
                 .map_err(|why| BatchError::Invalid(len, why))?;
-            batch.count(1, (fix.time_ms, fix.time_ms));
-            batch.note_extras(&fix);
+            batch.summary.note(&fix);
         }
         Ok(Self { bytes, ..batch })
     }

@@ -32,7 +32,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::{FixBatch, Verdict};
+use convoy_core::{BatchSummary, FixBatch, Verdict};
 use convoy_service::Admission;
 use serde::{Deserialize, Serialize};
 
@@ -104,9 +104,18 @@ impl IngestNode {
 /// another.
 #[derive(Serialize, Deserialize)]
 pub struct Append {
-    /// Each batch's shard, where in the body it ends, and whose its rows are.
-    ends: Vec<(usize, usize, Vec<Run>)>,
+    batches: Vec<Appended>,
     terms: Terms,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Appended {
+    shard: usize,
+    /// Where in the body it ends.
+    end: usize,
+    /// Its gateway has checked every row, so the leader need not read them for that.
+    summary: BatchSummary,
+    runs: Vec<Run>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -123,9 +132,11 @@ impl Append {
         let mut body = Vec::with_capacity(batches.iter().map(Batch::bytes).sum());
         let write = |batch: &Batch| {
             batch.write_to(&mut body);
-            (batch.shard(), body.len(), batch.runs())
+            let mut summary = BatchSummary::default();
+            batch.parts().for_each(|fixes| summary.add(fixes.summary()));
+            Appended { shard: batch.shard(), end: body.len(), summary, runs: batch.runs() }
         };
-        (Self { ends: batches.iter().map(write).collect(), terms }, body.into())
+        (Self { batches: batches.iter().map(write).collect(), terms }, body.into())
     }
 }
 
@@ -143,9 +154,9 @@ impl Call for Append {
     async fn serve(self, node: &Arc<IngestNode>, body: Bytes) -> Result<Vec<Outcome>> {
         let Terms { wait_max, is_light, is_for_hub } = self.terms;
         let (mut parts, mut start) = (Vec::new(), 0);
-        for (shard, end, runs) in self.ends {
+        for Appended { shard, end, summary, runs } in self.batches {
             let bytes = body.get(start..end).ok_or_else(|| unavailable("a batch is cut short"))?;
-            let fixes = FixBatch::from_bytes(bytes.into()).map_err(unavailable)?;
+            let fixes = FixBatch::from_parts(bytes.into(), summary);
             parts.push(Part { shard, fixes, ticket: None, runs });
             start = end;
         }
