@@ -10,7 +10,9 @@
 //! have exactly one clear name for it. Then no other key can stand in for one that is left out.
 
 use std::fmt;
+use std::sync::LazyLock;
 
+use foldhash::HashMap;
 use jiff::tz::TimeZone;
 
 use super::LengthUnit;
@@ -202,9 +204,20 @@ impl Field {
 
     fn usual_rank(self, plain: &str) -> Option<usize> {
         let stem = if self == Self::Accuracy { LengthUnit::split_off(plain).0 } else { plain };
-        let has_it = |names: &&str| names.split_ascii_whitespace().any(|it| it == stem);
+        // A request of one row has its keys looked up too, each for every field.
+        static RANKS: LazyLock<HashMap<(u8, &str), usize>> = LazyLock::new(|| {
+            let mut ranks = HashMap::default();
+            for field in Field::ALL {
+                for (rank, names) in field.names().iter().enumerate() {
+                    for name in names.split_ascii_whitespace() {
+                        ranks.entry((field as u8, name)).or_insert(rank);
+                    }
+                }
+            }
+            ranks
+        });
         // With a unit, it is not the field's own name.
-        Some(self.names().iter().position(has_it)?.max(usize::from(stem != plain)))
+        Some(RANKS.get(&(self as u8, stem)).copied()?.max(usize::from(stem != plain)))
     }
 
     /// The rank of a name such as `position.valid`, by its last part.
