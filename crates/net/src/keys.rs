@@ -19,7 +19,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
+use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
 use time::{Duration, OffsetDateTime};
 
 use crate::stream::host_of;
@@ -70,7 +70,10 @@ fn provider() -> Arc<CryptoProvider> {
     use rustls::crypto::ring::{default_provider, kx_group};
     // P-384 is too slow for a large cluster's handshakes, and a server picks it if it is listed.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
-    Arc::new(CryptoProvider { kx_groups, ..default_provider() })
+    let mut provider = CryptoProvider { kx_groups, ..default_provider() };
+    // Peers take the first. It has ten rounds for AES-256's fourteen, and is as strong as those groups.
+    provider.cipher_suites.sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
 }
 
 /// Signs the certificates of one cluster.

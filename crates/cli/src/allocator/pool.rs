@@ -18,6 +18,11 @@ use super::gaps::Gaps;
 pub const ALIGN_BYTES: usize = 2 << 10;
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 
+/// TLS takes and frees blocks of up to this size for each record. A few of each size are kept at hand,
+/// which spares two searches of the gaps, and gives a block that is still in the cache.
+const SPARE_BYTES_MAX: usize = 36 << 10;
+const SPARES_A_SIZE: usize = 8;
+
 pub struct Pool {
     addresses: Range<usize>,
     free: Mutex<Free>,
@@ -30,6 +35,8 @@ struct Free {
     first_page: usize,
     /// For each huge page from there, when a block last left it, unless it has gone back since.
     freed: Vec<Option<Instant>>,
+    /// The starts of free blocks that are not among the gaps, by [`size_class`].
+    spares: Vec<Vec<usize>>,
 }
 
 impl Free {
@@ -37,6 +44,14 @@ impl Free {
         let [first, last] = [block.start, block.end - 1].map(|at| self.page_of(at));
         self.freed[first..=last].fill(Some(Instant::now()));
         self.gaps.put(block);
+    }
+
+    fn give_up_spares(&mut self) {
+        for class in 0..self.spares.len() {
+            while let Some(start) = self.spares[class].pop() {
+                self.put(start..start + class * ALIGN_BYTES);
+            }
+        }
     }
 
     fn page_of(&self, address: usize) -> usize {
@@ -58,6 +73,10 @@ fn span(block: *mut u8, bytes: usize) -> Range<usize> {
     block.addr()..block.addr() + bytes.next_multiple_of(ALIGN_BYTES)
 }
 
+fn size_class(bytes: usize) -> usize {
+    bytes.div_ceil(ALIGN_BYTES)
+}
+
 fn pointer<T>(address: usize) -> *mut T {
     std::ptr::with_exposed_provenance_mut(address)
 }
@@ -74,7 +93,10 @@ impl Pool {
         unsafe { madvise(start, bytes, Advice::LinuxHugepage) }.ok();
         let start = start.expose_provenance();
         let freed = vec![None; bytes / HUGE_PAGE_BYTES + 2];
-        let mut free = Free { gaps: Gaps::default(), first_page: start / HUGE_PAGE_BYTES, freed };
+        let classes = 0..=size_class(SPARE_BYTES_MAX);
+        let spares = classes.map(|_| Vec::with_capacity(SPARES_A_SIZE)).collect();
+        let first_page = start / HUGE_PAGE_BYTES;
+        let mut free = Free { gaps: Gaps::default(), first_page, freed, spares };
         free.gaps.put(start..start + bytes);
         Some(Self { addresses: start..start + bytes, free: Mutex::new(free) })
     }
@@ -89,13 +111,19 @@ impl Pool {
     }
 
     pub fn take(&self, bytes: usize) -> Option<*mut u8> {
-        self.free().gaps.take_best(bytes.next_multiple_of(ALIGN_BYTES)).map(pointer)
+        let mut free = self.free();
+        let spare = free.spares.get_mut(size_class(bytes)).and_then(Vec::pop);
+        spare.or_else(|| free.gaps.take_best(bytes.next_multiple_of(ALIGN_BYTES))).map(pointer)
     }
 
     /// # Safety
     /// The block must be this pool's, of that size, and no longer used.
     pub unsafe fn put(&self, block: *mut u8, bytes: usize) {
-        self.free().put(span(block, bytes));
+        let mut free = self.free();
+        match free.spares.get_mut(size_class(bytes)).filter(|it| it.len() < SPARES_A_SIZE) {
+            Some(spares) => spares.push(block.addr()),
+            None => free.put(span(block, bytes)),
+        }
     }
 
     /// Changes a block's size where it lies, if there is room.
@@ -104,6 +132,10 @@ impl Pool {
     /// The block must be this pool's, of `old_bytes`, and not used beyond `new_bytes` afterwards.
     pub unsafe fn resize(&self, block: *mut u8, old_bytes: usize, new_bytes: usize) -> bool {
         let (old_end, new_end) = (span(block, old_bytes).end, span(block, new_bytes).end);
+        if old_bytes.max(new_bytes) <= SPARE_BYTES_MAX {
+            // To move it to a spare is quicker.
+            return new_end == old_end;
+        }
         let mut free = self.free();
         if new_end < old_end {
             free.put(new_end..old_end);
@@ -115,6 +147,7 @@ impl Pool {
     /// counts them. A piece is a power of two of the system's pages, up to a huge one. The lock is
     /// not held while the system works.
     pub fn give_back(&self, idle: Duration, piece_bytes: usize) -> usize {
+        self.free().give_up_spares();
         let (mut from, mut count) = (0, 0);
         loop {
             let Some((number, page)) = self.free().next_idle_page(from, idle) else { return count };
@@ -137,6 +170,22 @@ impl Pool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_spare_is_given_out_once_and_keeps_no_page_from_going_back() {
+        let pool = Pool::reserve(32 << 20).unwrap();
+        let start = pool.addresses.start;
+        pool.take(start.next_multiple_of(HUGE_PAGE_BYTES) - start + HUGE_PAGE_BYTES).unwrap();
+        let take = || Vec::from_iter((0..2 * SPARES_A_SIZE).map(|_| pool.take(17 << 10).unwrap()));
+        for _ in 0..2 {
+            let mut blocks = take();
+            blocks.sort();
+            assert!(blocks.windows(2).all(|it| it[1].addr() - it[0].addr() >= 17 << 10));
+            // SAFETY: each block is freed once, with its size, and never used.
+            blocks.into_iter().for_each(|block| unsafe { pool.put(block, 17 << 10) });
+        }
+        assert_eq!(pool.give_back(Duration::ZERO, HUGE_PAGE_BYTES), 1);
+    }
 
     #[test]
     fn a_page_goes_back_once_and_only_when_all_of_it_has_been_idle() {

@@ -101,7 +101,12 @@ impl Segment {
         }
         let table = postcard::to_stdvec(&records).map_err(io::Error::other)?;
         let header = self.header(MAGIC, offset, table.len() as u64, xxh3_64(&table));
-        let mut buffer = [&header[..], &table].concat();
+        let gathered_bytes = commands.iter().map(Bytes::len).sum::<usize>().min(WRITE_BYTES);
+        let padding_bytes = HEADER_BYTES + PAGE_BYTES as usize;
+        let mut buffer =
+            Vec::with_capacity(HEADER_BYTES + table.len() + gathered_bytes + padding_bytes);
+        buffer.extend_from_slice(&header);
+        buffer.extend_from_slice(&table);
         let mut end = offset + buffer.len() as u64;
         let mut placed = Vec::with_capacity(records.len());
         for (record, command) in records.into_iter().zip(commands) {
