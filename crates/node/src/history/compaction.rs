@@ -108,7 +108,7 @@ pub async fn note_sifted(
     if let Some((file, made)) = node.env.background.run(move || repeats.into_file(born)).await {
         let _turn = node.merging.lock().await;
         let room = Claim::new(node, made.length).map_err(unavailable)?;
-        let mut draft = history.folder.draft("merge", room).await.map_err(unavailable)?;
+        let mut draft = history.folder.draft("repeats", room).await.map_err(unavailable)?;
         draft.append(file.into()).await.map_err(unavailable)?;
         assert!(draft.finish(&made).await.map_err(unavailable)?, "it has the bytes that were made");
         segment = Some(made);

@@ -135,9 +135,12 @@ impl History {
             self.folder.remove(name).await?;
         }
         // Work that broke off leaves a draft, which may hold fixes that are to be erased.
-        for (purpose, work) in
-            [("copy", &self.obtaining), ("link", &self.obtaining), ("merge", &node.merging)]
-        {
+        for (purpose, work) in [
+            ("copy", &self.obtaining),
+            ("link", &self.obtaining),
+            ("merge", &node.merging),
+            ("repeats", &node.merging),
+        ] {
             let name = draft_name(purpose);
             if let (true, Ok(_idle)) = (present.contains(&name), work.try_lock()) {
                 self.folder.remove(&name).await?;
