@@ -194,6 +194,11 @@ impl Reader {
         Ok(reader)
     }
 
+    /// All of a file of fixes that a log has written.
+    pub fn into_whole(self) -> Bytes {
+        self.whole.expect("a file without an index is read whole")
+    }
+
     /// Lets go of the file, if it has had to read all of it.
     pub fn by_pieces(self) -> Self {
         Self { whole: None, ..self }

@@ -92,7 +92,7 @@ impl Call for ReadAlarms {
         let mut blocks = Vec::new();
         for (kind, files) in [Kind::Fixes, Kind::Late].into_iter().zip(files) {
             for file in files.into_iter().filter(|it| it.span_ms().0 < window.end) {
-                match query(kind, window.clone()).blocks(node, file).await {
+                match query(kind, window.clone()).alarm_blocks(node, file).await {
                     // No copy has the file, and waiting for it would stop the ledger for good.
                     Err(Fault::Service(ServiceError::Rejected(_))) => {}
                     found => blocks.extend(found?),

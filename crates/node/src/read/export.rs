@@ -10,13 +10,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Millis, ReceivedBatch, ShardMaps, Vehicle};
 
-use convoy_formats::archive::{self, decode_block};
+use convoy_formats::archive::decode_block;
 use convoy_history::{Erasure, Filter, Kind, Segment, Span, encode_late, overlaps};
 use convoy_net::{Address, Lane};
 use convoy_service::{ClusterStatus, ServiceError};
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -24,9 +24,11 @@ use tokio_util::task::AbortOnDropHandle;
 use super::ReadNode;
 use super::late::LateReader;
 use super::screen::Screen;
+use super::young::{self, Local, Wanted};
 use crate::base::replicas::require_current;
 use crate::cluster::{losses, lost_logs};
 use crate::history::History;
+use crate::history::folder::Folder;
 use crate::history::lease::{self, Leases};
 use crate::history::read::{Reader, first_to_have, hold, runs};
 use crate::history::sifting::DELAY_MS_MAX;
@@ -94,20 +96,49 @@ impl Query {
 
     /// The blocks of a source that may have what is asked for. This node must have a copy of the shard.
     pub async fn blocks(&self, node: &ReadNode, source: Source) -> Result<Vec<Bytes>> {
-        let segment = match source {
-            Source::History(segment) => segment,
+        self.wanted_blocks(node, source, self.wanted()).await
+    }
+
+    /// The same for a reader of alarms. It may get blocks without any too.
+    pub async fn alarm_blocks(&self, node: &ReadNode, source: Source) -> Result<Vec<Bytes>> {
+        self.wanted_blocks(node, source, Wanted::WithAlarms).await
+    }
+
+    fn wanted(&self) -> Wanted<'_> {
+        self.vehicles.as_deref().map_or(Wanted::All, Wanted::Of)
+    }
+
+    async fn wanted_blocks(
+        &self,
+        node: &ReadNode,
+        source: Source,
+        wanted: Wanted<'_>,
+    ) -> Result<Vec<Bytes>> {
+        let group = node.log_of(self.shard)?;
+        let open = |segment| Reader::open(&node.histories, group, segment, PATIENCE);
+        match source {
             Source::Recent(name, _) => {
-                require_current(&node.shards.copy(self.shard)?.replica)?;
-                return self.pick(losses::read(&node.cluster, self.shard, &name).await?);
+                let replica = node.shards.copy(self.shard)?.replica.clone();
+                require_current(&replica)?;
+                let found = replica.files().path(&name).zip(replica.files().list().remove(&name));
+                let local = found.map(|(path, (_, checksum))| Local { path, checksum });
+                let whole = losses::read(&node.cluster, self.shard, &name);
+                young::blocks(node, local, wanted, whole).await
             }
-        };
-        let reader =
-            Reader::open(&node.histories, node.log_of(self.shard)?, segment, PATIENCE).await?;
-        let mut blocks = Vec::new();
-        for run in runs(&reader.index.blocks(&self.window, self.vehicles.as_deref())) {
-            blocks.extend(reader.read(run).await?);
+            Source::History(segment) if segment.index.is_none() => {
+                let path = Folder::new(&node.histories, group).path(&segment.file_name());
+                let local = Local { path, checksum: segment.checksum };
+                let whole = open(segment).map_ok(Reader::into_whole);
+                young::blocks(node, Some(local), wanted, whole).await
+            }
+            Source::History(segment) => {
+                let (reader, mut blocks) = (open(segment).await?, Vec::new());
+                for run in runs(&reader.index.blocks(&self.window, self.vehicles.as_deref())) {
+                    blocks.extend(reader.read(run).await?);
+                }
+                Ok(blocks)
+            }
         }
-        Ok(blocks)
     }
 
     /// Whether a vehicle is among those asked for.
@@ -116,20 +147,7 @@ impl Query {
     }
 
     fn pick(&self, file: Bytes) -> Result<Vec<Bytes>> {
-        let (mut blocks, mut after) = (Vec::new(), &[][..]);
-        for (last, place) in archive::split(&file).map_err(unavailable)? {
-            let is_here = |id: &Vehicle| after < id.as_bytes() && id.as_bytes() <= last;
-            match &self.vehicles {
-                None => blocks.push(file.slice(place)),
-                // A copy lets the rest of the file go.
-                Some(vehicles) if vehicles.iter().any(is_here) => {
-                    blocks.push(file[place].to_vec().into())
-                }
-                Some(_) => {}
-            }
-            after = last;
-        }
-        Ok(blocks)
+        young::blocks_in(&file, self.wanted())
     }
 
     /// What a block has of the answer.

@@ -22,6 +22,7 @@ pub mod sifter;
 pub mod sight;
 pub mod status;
 pub mod tracks;
+mod young;
 
 use std::sync::{Arc, Weak};
 
@@ -72,6 +73,7 @@ pub struct ReadNode {
     bell: bell::Bell,
     rosters: groups::RosterCache,
     search_room: nearby::Room,
+    young_files: young::Known,
 }
 
 crate::base::part!(ReadNode);
@@ -99,6 +101,7 @@ impl ReadNode {
             bell: Default::default(),
             rosters: Default::default(),
             search_room: nearby::Room::within(base.config.memory_bytes_max),
+            young_files: Default::default(),
         })
     }
 }

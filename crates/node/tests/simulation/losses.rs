@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use convoy_core::Vehicle;
 use convoy_core::time::TIME_END_MS;
 use convoy_service::{Order, Service, ServiceError};
 pub use convoy_simulation::backups::*;
@@ -126,6 +127,37 @@ fn archive(cluster: &Cluster, server: usize) -> Vec<String> {
 
 fn damage_everywhere(cluster: &Cluster, path: &str) {
     cluster.servers.iter().for_each(|server| server.disk.flip_bit(path, 20));
+}
+
+/// The first reads leave each node knowing where the files' blocks lie.
+#[test]
+fn a_young_file_that_is_damaged_after_a_read_gives_the_same_track_and_is_repaired() {
+    run_all(0..2, async |seed| {
+        let (cluster, clients) = under_traffic(seed, 3).await;
+        clients.stop().await;
+        let node = cluster.node(0).unwrap();
+        let first = node.export(0, TIME_END_MS).await.unwrap().try_next().await.unwrap().unwrap();
+        let vehicle = Vehicle::from_utf8_lossy(first.iter().next().unwrap().0);
+        let track = async || {
+            let batches = node.export_vehicle(vehicle.clone(), 0, TIME_END_MS).await.unwrap();
+            let batches: Vec<_> = batches.try_collect().await.unwrap();
+            Vec::from_iter(batches.iter().flat_map(|it| it.iter().map(|row| (row.1, row.2))))
+        };
+        let (whole, disk) = (track().await, &cluster.servers[0].disk);
+        let read = |path: &String| {
+            let file = disk.mount().open(path).unwrap();
+            file.read_at(0, file.size().unwrap() as usize).unwrap()
+        };
+        disk.take_opened();
+        assert_eq!(track().await, whole);
+        let young =
+            Vec::from_iter(disk.take_opened().into_iter().filter(|it| it.0.contains("/fixes-")));
+        let good = Vec::from_iter(young.iter().map(|it| read(&it.0)));
+        assert!(!young.is_empty());
+        young.iter().for_each(|(path, length)| disk.flip_bit(path, length / 2));
+        assert_eq!(track().await, whole);
+        assert!(young.iter().map(|it| read(&it.0)).eq(good));
+    });
 }
 
 #[test]
