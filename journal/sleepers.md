@@ -82,3 +82,6 @@ A third fix in each rest was tried, and **failed**: a shard remembers only 30 to
 
 **The cost.** Take a slow tracker that is parked outside, whose wild fix falls into the yard just before the sleep, and that wakes far away. It now raises `exit`.
 Its fixes are the same as those of a truck that was stolen from the yard, and trucks with such a plan sleep inside far more often than beside it.
+
+A tester (a model) found that "had plainly driven off" allowed 70 m/s from a standstill. So a last fix that was thrown 300 to 1,000 m still hid the theft of a truck with a tracker of 5 to 15 s (N664).
+The drive off must now be as feasible as the drive in (`can_reach`). The tester's counts of what stays are in [N663](bugs/N663-sleeper-beside-its-yard.md).

@@ -54,8 +54,10 @@ impl Scene<'_> {
         let inside = *few.iter().rfind(|it| is_inside(it))?;
         let wakes_at = |fix: &Fix| fix.point.distance_m(waking.point) <= SAME_PLACE_M;
         let was_parked_outside = few.iter().any(|it| is_outside(it) && wakes_at(it));
-        let has_driven_off =
-            inside.point.distance_m(last.point) > THROWN_M && !is_jerk(&inside, &last);
+        let until_inside = self.track.partition_point(|it| it.time_ms <= inside.time_ms);
+        let has_driven_off = inside.point.distance_m(last.point) > THROWN_M
+            && !is_jerk(&inside, &last)
+            && can_reach(&self.track[..until_inside], &last);
         if was_parked_outside || has_driven_off {
             return None;
         }

@@ -130,6 +130,14 @@ fn a_sleeper_is_in_its_yard_though_one_of_its_last_two_fixes_is_wild() {
 }
 
 #[test]
+fn a_sleeper_is_in_its_yard_though_its_last_fix_is_further_off_than_it_could_have_got() {
+    for (every_s, thrown_m) in [(5, 330.0), (10, 350.0), (10, 650.0), (15, 500.0), (15, 1_000.0)] {
+        let east_m = |n| if n == 0 { 100.0 + thrown_m } else { 100.0 };
+        assert_eq!(exits_after(every_s, east_m, 3_000.0), [10; 2], "{every_s} s, {thrown_m} m");
+    }
+}
+
+#[test]
 fn a_truck_that_drives_in_and_is_switched_off_at_once_is_in_its_yard() {
     for (every_s, inside) in [(1, 6), (5, 1), (5, 2), (30, 1), (60, 1)] {
         let step_m = 8.0 * every_s as f64;
@@ -152,7 +160,7 @@ fn a_wild_fix_in_the_yard_does_not_secure_a_truck_that_sleeps_outside() {
 
 #[test]
 fn a_truck_that_had_driven_off_before_its_sleep_and_its_plan_raises_no_exit() {
-    for every_s in [5, 30, 60] {
+    for every_s in [5, 10, 15, 30, 60] {
         let east_m = |n| (900.0 - 15.0 * (every_s * n) as f64).max(100.0);
         assert_eq!(exits_after(every_s, east_m, 3_000.0)[1], 0, "{every_s} s");
     }
