@@ -67,7 +67,7 @@ pub struct Script {
     pub lost_events: std::ops::Range<Slice>,
     pub refuses_appends: bool,
     pub appends_refused: usize,
-    /// The next append is committed, but not answered while `is_holding_answer` stays set.
+    /// The next change that is logged is committed, but not answered while `is_holding_answer` stays set.
     pub holds_next_answer: bool,
     pub is_holding_answer: bool,
     /// Reads of the records under this prefix wait, and so do changes to them.
@@ -468,7 +468,10 @@ impl Service for Fake {
         }
         self.change_records(changes).await?;
         self.script.lock().ledgers.entry(append.ledger).or_default().extend(append.entries);
-        if std::mem::take(&mut self.script.lock().holds_next_answer) {
+        // Triage appends to other ledgers at any time.
+        if append.ledger == Ledger::Actions
+            && std::mem::take(&mut self.script.lock().holds_next_answer)
+        {
             self.script.lock().is_holding_answer = true;
             while self.script.lock().is_holding_answer {
                 tokio::time::sleep(Duration::from_millis(2)).await;
