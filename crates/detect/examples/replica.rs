@@ -4,8 +4,8 @@
 //!
 //! Fixes come in batches of 25 ms, as from a log. Segments are made a second before the close and
 //! revised after it. The slices that fill the history run on all threads, and are not timed.
-//! With `ROLE=leader` the batches are packed first, and with `ROLE=follower` they are also stored as
-//! a backlog, every third second. With `ALL=1`, every candidate is nominated in one round.
+//! The example `store` times the way in more closely.
+//! With `ALL=1`, every candidate is nominated in one round.
 //! Resident memory means something only with `RAYON_NUM_THREADS=1 MIMALLOC_PURGE_DELAY=0`.
 
 #![allow(clippy::disallowed_methods, reason = "it times the work")]
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use convoy_core::{FixBatch, Millis, Settings};
 use convoy_detect::cells::Plan;
 use convoy_detect::chain::{Reducer, Scope, Wanted};
-use convoy_detect::{Backlog, PackedFixes, Segments, Shard, local, shard_of};
+use convoy_detect::{PackedFixes, Segments, Shard, local, shard_of};
 use convoy_traffic::{Report, TrafficOptions, World};
 use rayon::prelude::*;
 
@@ -75,27 +75,16 @@ fn batches_of(second: &[Report]) -> Vec<Vec<(FixBatch, Millis)>> {
     batches
 }
 
-fn ingest(shards: &mut [Shard], backlogs: &mut [Backlog], second: &[Report], meter: &mut Meter) {
-    let (batches, role) = (batches_of(second), std::env::var("ROLE").unwrap_or_default());
+fn ingest(shards: &mut [Shard], second: &[Report], meter: &mut Meter) {
+    let batches = batches_of(second);
     for tick in 0..batches[0].len() {
         let batches = batches.iter().map(|batches| &batches[tick]);
-        if role.is_empty() {
-            meter.map("1 ingest", shards.iter_mut().zip(batches), |(shard, (batch, at_ms))| {
-                shard.ingest(batch, *at_ms, |_, _, _| {});
-            });
-            continue;
-        }
         let entries = meter.map("0 pack", shards.iter().zip(batches), |(shard, (batch, at_ms))| {
             (Bytes::from(shard.pack(batch.as_bytes()).0), *at_ms)
         });
         meter.weigh("entries", entries.iter().map(|entry| &entry.0));
-        let inputs = shards.iter_mut().zip(&mut *backlogs).zip(entries);
-        meter.map("0 judge", inputs, |((shard, backlog), (entry, at_ms))| {
-            let fixes = PackedFixes::open(&entry, at_ms);
-            match &*role {
-                "leader" => drop(shard.judge_packed(backlog, fixes, |_, _, _| {})),
-                _ => backlog.push(fixes),
-            }
+        meter.map("0 judge", shards.iter_mut().zip(entries), |(shard, (entry, at_ms))| {
+            shard.judge_packed(&PackedFixes::open(&entry, at_ms));
         });
     }
 }
@@ -161,24 +150,16 @@ fn main() {
     let mut shards: Vec<_> =
         (0..SHARDS).map(|at| Shard::new(settings, at, SHARDS, first)).collect();
     let (mut meter, mut early) = (Meter::default(), Vec::new());
-    let mut backlogs = [(); SHARDS].map(|()| Backlog::default());
     for (now_ms, second) in (START_MS..end_ms).step_by(1_000).zip(stream) {
         meter.on = now_ms >= START_MS + WARM_UP_MS;
         let closes = settings.closed_at(now_ms + 1_000) == shards[0].next();
-        let store_backlogs = |shards: &mut [Shard], backlogs: &mut [Backlog], meter: &mut Meter| {
-            meter.map("1 ingest", shards.iter_mut().zip(backlogs), |(shard, backlog)| {
-                shard.ingest_backlog(backlog, |_, _, _| {});
-            });
-        };
-        if closes || now_ms % 10_000 == 0 {
-            store_backlogs(&mut shards, &mut backlogs, &mut meter);
-        }
         if closes {
+            meter.map("1 merge", &mut shards, Shard::merge);
             early = meter.map("2 segments", &shards, Shard::segments);
         }
-        ingest(&mut shards, &mut backlogs, &second, &mut meter);
+        ingest(&mut shards, &second, &mut meter);
         if closes {
-            store_backlogs(&mut shards, &mut backlogs, &mut meter);
+            meter.map("1 merge", &mut shards, Shard::merge);
             shards.iter_mut().for_each(|shard| shard.seal(shard.next()));
             detect(&mut shards, std::mem::take(&mut early), &mut meter);
         }

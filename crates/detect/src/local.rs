@@ -178,7 +178,6 @@ impl Local {
         let lanes = self.lanes.par_iter_mut().zip(companions).enumerate();
         lanes.for_each(|(index, (lane, companion))| {
             let hands = self.dealt.iter().map(|hands| &hands[index]);
-            lane.shard.expect_fixes(hands.clone().map(|hand| hand.fixes.len()).sum());
             let mut received_ms = hands.clone().flat_map(|hand| &hand.received_ms);
             lane.shard.ingest_rows(hands.flat_map(ReceivedBatch::iter), |vehicle, fix, verdict| {
                 let received_ms = *received_ms.next().expect("each fix has a time");

@@ -6,7 +6,7 @@ use convoy_core::{
     Fix, FixBatch, Millis, Point, ReceivedBatch, Segment, Settings, Slice, SliceEvents, Verdict,
 };
 use convoy_detect::local::Local;
-use convoy_detect::{Backlog, LoadError, PackedFixes, Segments, Shard, track};
+use convoy_detect::{LoadError, PackedFixes, Segments, Shard, track};
 use rand::prelude::*;
 
 type Row = (String, Fix, Millis);
@@ -347,11 +347,10 @@ fn rows_of(unfiled: convoy_detect::Unfiled) -> Vec<Row> {
 }
 
 #[test]
-fn entries_packed_earlier_give_the_same_one_by_one_and_as_a_backlog() {
+fn entries_packed_earlier_give_the_same_with_and_without_verdicts() {
     for_seeds(|rng, settings, epochs| {
         let mut runs = [(); 3].map(|()| Run::new(settings, 1));
-        let (mut backlog, mut saved) = (Backlog::default(), [(); 3].map(|()| Vec::new()));
-        let mut judged = Backlog::default();
+        let mut saved = Vec::new();
         let (mut seen, mut slotted) = (runs[0].local.shards().next().unwrap().clone(), 0);
         for (&epoch, rows) in epochs {
             let lag = rng.random_range(0..3);
@@ -370,41 +369,38 @@ fn entries_packed_earlier_give_the_same_one_by_one_and_as_a_backlog() {
                 plain.ingest(&batch, at_ms, |name, fix, verdict| {
                     verdicts.push(verdict);
                     if verdict == Verdict::Saved {
-                        keep(&mut saved[0])(name, fix, at_ms);
+                        keep(&mut saved)(name, fix, at_ms);
                     }
                 });
                 let (entry, named) = seen.pack(batch.as_bytes());
                 let fixes = PackedFixes::open(&entry.into(), at_ms);
-                let given = (!rng.random_bool(0.05))
-                    .then(|| leader.judge_packed(&mut judged, fixes.clone(), keep(&mut saved[1])));
+                let given = (!rng.random_bool(0.05)).then(|| leader.judge_packed(&fixes));
                 match given {
                     Some(given) => assert_eq!(PackedFixes::reorder(given, &named), verdicts),
                     // As if another replica led for a moment.
-                    None => judged.push(fixes.clone()),
+                    None => leader.take_packed(&fixes),
                 }
                 slotted += rows.len() - named.len();
                 let unpacked = PackedFixes::named(batch.as_bytes().to_vec().into(), at_ms);
-                backlog.push(if rng.random_bool(0.2) { unpacked } else { fixes });
+                follower.take_packed(if rng.random_bool(0.2) { &unpacked } else { &fixes });
             }
-            leader.ingest_backlog(&mut judged, keep(&mut saved[1]));
-            follower.ingest_backlog(&mut backlog, keep(&mut saved[2]));
             for shard in [leader, follower] {
+                shard.merge();
                 assert_eq!(shard.segments().segments(), plain.segments().segments());
                 assert!(shard.capture().save() == plain.capture().save());
             }
         }
-        saved.iter_mut().for_each(|rows| rows.sort_by_key(|row| (row.0.clone(), row.1.time_ms)));
-        assert!(saved[0] == saved[1] && saved[0] == saved[2]);
+        saved.sort_by_key(|row| (row.0.clone(), row.1.time_ms));
         // By now most of them have left the tracks.
         for shard in runs[1..].iter_mut().flat_map(|run| run.local.shards_mut()) {
-            let few = Vec::from_iter(saved[0].iter().step_by(500).map(|row| row.0[..].into()));
-            let theirs = saved[0].iter().filter(|row| few.contains(&row.0[..].into()));
+            let few = Vec::from_iter(saved.iter().step_by(500).map(|row| row.0[..].into()));
+            let theirs = saved.iter().filter(|row| few.contains(&row.0[..].into()));
             assert!(rows_of(shard.unfiled_of(&few)).iter().eq(theirs));
             let mut alarmed = shard.unfiled_alarms();
             alarmed.sort_by_key(|row| (row.0.clone(), row.1.time_ms));
-            let expected = saved[0].iter().filter(|row| !row.1.alarms.is_empty());
+            let expected = saved.iter().filter(|row| !row.1.alarms.is_empty());
             assert!(expected.map(|row| (row.0[..].into(), row.1, row.2)).eq(alarmed));
-            assert!(rows_of(shard.take_unfiled()) == saved[0]);
+            assert!(rows_of(shard.take_unfiled()) == saved);
             assert_eq!(shard.unfiled().count(), 0);
         }
         slotted
@@ -415,7 +411,6 @@ fn entries_packed_earlier_give_the_same_one_by_one_and_as_a_backlog() {
 fn repeats_and_conflicts_are_known_among_any_number_of_fixes_that_are_not_stored_yet() {
     let (settings, at_ms) = (Settings::default(), 1_000_000);
     let mut shard = Shard::new(settings, 0, 1, settings.closed_at(at_ms) + 1);
-    let (mut backlog, mut saved) = (Backlog::default(), Vec::new());
     for (lat_e7, verdict) in [(1, Verdict::Saved), (1, Verdict::Repeat), (2, Verdict::Conflict)] {
         let mut batch = FixBatch::default();
         // The last is at the very start of the first open slice.
@@ -423,10 +418,9 @@ fn repeats_and_conflicts_are_known_among_any_number_of_fixes_that_are_not_stored
             batch.push(b"van", &Fix::new(time_ms, Point { lat_e7, lon_e7: 1 })).unwrap();
         }
         let fixes = PackedFixes::open(&shard.pack(batch.as_bytes()).0.into(), at_ms);
-        assert_eq!(shard.judge_packed(&mut backlog, fixes, keep(&mut saved)), [verdict; 200]);
+        assert_eq!(shard.judge_packed(&fixes), [verdict; 200]);
     }
-    assert_eq!(saved.len(), 1);
-    shard.ingest_backlog(&mut backlog, keep(&mut saved));
+    let saved = rows_of(shard.take_unfiled());
     assert!(saved.len() == 200 && saved.iter().all(|row| row.1.point.lat_e7 == 1));
 }
 
@@ -445,7 +439,7 @@ fn an_entry_whose_slot_has_gone_to_another_vehicle_saves_nothing() {
     let shard = run.local.shards_mut().next().unwrap();
     assert_eq!(shard.slots(), 1);
     let fixes = PackedFixes::open(&entry.into(), 2_000_001);
-    assert_eq!(shard.judge_packed(&mut Backlog::default(), fixes, |_, _, _| ()), [Verdict::Retry]);
+    assert_eq!(shard.judge_packed(&fixes), [Verdict::Retry]);
     assert_eq!(shard.track(b"second").len(), 1);
 }
 

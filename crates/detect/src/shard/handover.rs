@@ -184,6 +184,7 @@ impl Shard {
     /// Gives up some ranges, and returns a parcel for each. Their fixes are [`convoy_core::Verdict::Moved`]
     /// from now on, as are all those that were packed earlier.
     pub fn release(&mut self, ranges: &[HashRange]) -> Vec<Parcel> {
+        self.merge();
         let table = self.history.table();
         let mut packers = vec![Packer::default(); ranges.len() + 1];
         let mut track = Vec::new();
@@ -232,6 +233,7 @@ impl Shard {
         if self.holding.ranges.covers(parcel.range) {
             return;
         }
+        self.merge();
         self.holding.ranges.insert(parcel.range);
         self.seal(parcel.sealed);
         self.set_floor(self.floor_ms.max(parcel.floor_ms));
@@ -284,6 +286,7 @@ impl Shard {
         let history = table.into_history(self.settings(), self.slots());
         self.has_labels = history.has_labels();
         self.history = Deferred::new(history);
+        self.fit_slots();
         self.store_tracks(tracks);
         self.touched = Vec::new();
         self.touched_identity = Arc::new(());
@@ -296,6 +299,8 @@ impl Shard {
         while tracks.peek().is_some() {
             let run = Vec::from_iter(tracks.by_ref().take(RUN));
             self.reload(run.iter().map(|(vehicle, track)| (*vehicle, &track[..])));
+            // These vehicles are in slot order, so a merge writes few pages.
+            self.tidy();
         }
         self.tidy();
     }

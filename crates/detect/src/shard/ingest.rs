@@ -1,30 +1,40 @@
-//! Giving each fix its verdict, and storing the saved ones.
+//! Giving each fix its verdict, and putting the timely ones in the inbox.
 //!
-//! A fix costs three dependent cache misses: the index, the record and the fixes. So rows are taken
-//! in runs, and each of the three is loaded for the whole run before any row is judged.
+//! A verdict depends only on the vehicle's own earlier fixes, and new vehicles get their slots in the log's
+//! order. So a copy that gives no verdicts can leave the repeats to the merge, and ends up with the same.
 
-use convoy_core::{Fix, FixBatch, Millis, Point, Slice, Verdict};
+use std::ops::RangeInclusive;
 
-use super::Shard;
-use super::fixes::Window;
+use convoy_core::{Fix, FixBatch, Millis, Point, Verdict};
+
 use super::fleet::{RUN, Slot};
+use super::heads::Heads;
 use super::history::KEYS_MAX;
+use super::inbox::{Epoch, TooLong};
+use super::tracks::BUCKET_SLOTS;
+use super::{PackedFixes, Shard};
 
-/// At the usual rates, this sweeps the fleet in the first half of a slice.
-const SWEPT_A_ROW: usize = 2;
-/// How much a core can expect to keep in its caches.
-const CACHE_BYTES: usize = 4 << 20;
+/// Appending so many fixes takes about as long as judging one.
+const APPENDS_A_FIX: usize = 4;
 
 /// A fix, its vehicle and its `received` time.
 type Row<'a> = (&'a [u8], Fix, Millis);
 
-/// What is the same for every fix received between two seals.
-pub(super) struct Epoch {
-    window: Window,
-    /// The earliest open slice: the first whose view holds these fixes.
-    pub open: Slice,
-    pub open_ms: Millis,
-    pub repeats_from_ms: Millis,
+/// What is the same for all fixes that were received at one time.
+struct Intake {
+    epoch: Epoch,
+    received_ms: Millis,
+    /// A fix is saved if its time is new and among these.
+    timely_ms: RangeInclusive<Millis>,
+    /// Whether the saved ones get receipts.
+    is_filed: bool,
+}
+
+impl Intake {
+    #[inline(always)]
+    fn is_timely(&self, fix: &Fix) -> bool {
+        (*self.timely_ms.start() <= fix.time_ms) & (fix.time_ms <= *self.timely_ms.end())
+    }
 }
 
 /// Refills `run`, and says whether there was anything left.
@@ -36,7 +46,7 @@ pub(super) fn take_run<T>(items: &mut impl Iterator<Item = T>, run: &mut Vec<T>)
 }
 
 impl Shard {
-    /// Judges a batch in order, and stores the fixes that are [`Verdict::Saved`].
+    /// Judges a batch in order, and stores the fixes that are [`Verdict::Saved`]. They get no receipts.
     ///
     /// `received_ms` lies from the close of [`Self::sealed`] to just before the next close.
     /// [`Verdict::Retry`] means that the shard is out of slots, or that detection is further behind
@@ -57,30 +67,90 @@ impl Shard {
         rows: impl Iterator<Item = Row<'a>>,
         mut each: impl FnMut(&[u8], &Fix, Verdict),
     ) {
-        self.pending.forget();
-        let (epoch, open) = (self.epoch(), self.sealed + 1);
-        let between_closes = self.settings().close_of(self.sealed)..self.settings().close_of(open);
-        let (mut rows, mut latest_ms, mut stored) = (rows.fuse(), None, 0);
-        let (mut run, mut count) = (Vec::with_capacity(RUN), 0);
+        self.merge();
+        let (epoch, mut heads) = (self.epoch(), self.take_heads());
+        let between_closes = epoch.closed_ms..self.settings().close_of(epoch.open);
+        let (mut rows, mut run) = (rows.fuse(), Vec::with_capacity(RUN));
         while take_run(&mut rows, &mut run) {
-            count += run.len();
-            let guesses = self.fleet.guess(run.iter().map(|row| row.0));
-            let known = guesses.iter().zip(&run);
-            self.fleet.load_shelves(known.filter_map(|(&slot, row)| Some((slot?, row.1.time_ms))));
-            for (row, guess) in run.iter().zip(guesses) {
-                let (vehicle, fix, received_ms) = row;
-                assert!(between_closes.contains(received_ms), "received outside the open epoch");
-                let mut slot = self.fleet.confirm(guess, vehicle);
-                let verdict = self.judge(&epoch, &mut slot, row);
-                let saved = slot.filter(|_| verdict == Verdict::Saved);
-                latest_ms = latest_ms.max(saved.map(|_| fix.time_ms));
-                stored += usize::from(saved.is_some());
-                each(vehicle, fix, verdict);
+            let guesses = self.fleet.guess(run.iter().map(|row| row.0), Some(&heads));
+            for (&(vehicle, fix, received_ms), guess) in run.iter().zip(guesses) {
+                assert!(between_closes.contains(&received_ms), "received outside the open epoch");
+                let intake = self.intake(epoch, received_ms, false);
+                let verdict = match self.slot_for(&intake, (vehicle, &fix), guess, Some(&mut heads))
+                {
+                    Ok(slot) => self.judge(&intake, &mut heads, slot, &fix),
+                    Err(verdict) => verdict,
+                };
+                each(vehicle, &fix, verdict);
             }
         }
-        self.fleet.sweep(&self.rule, self.floor_ms, count * SWEPT_A_ROW);
-        if let Some(latest_ms) = latest_ms {
-            self.note_arrival(open, latest_ms, stored);
+        heads.is_in_use = true;
+        self.heads = Some(heads);
+        self.merge_buckets(0..self.inbox.buckets.len(), false);
+    }
+
+    /// Takes an entry, and returns its fixes' verdicts. Those of the named ones come last. The saved ones wait
+    /// for a merge.
+    pub fn judge_packed(&mut self, fixes: &PackedFixes) -> Vec<Verdict> {
+        let intake = self.intake(self.epoch(), self.received_ms(fixes), true);
+        let (mut heads, mut blocks) = (self.take_heads(), self.unpack(fixes));
+        let mut verdicts = Vec::with_capacity(fixes.len_max());
+        while let Some(block) = blocks.next() {
+            block.slots().for_each(|slot| heads.prefetch(slot));
+            for (row, slot) in block.slots().enumerate() {
+                verdicts.push(self.judge(&intake, &mut heads, slot, &block.fix(row)));
+            }
+        }
+        verdicts.resize(fixes.slotted(), self.void_verdict(fixes));
+
+        let (mut rows, mut run) = (fixes.named_rows(), Vec::new());
+        while take_run(&mut rows, &mut run) {
+            let guesses = self.fleet.guess(run.iter().map(|row| row.0), Some(&heads));
+            for ((vehicle, fix), guess) in run.iter().zip(guesses) {
+                verdicts.push(
+                    match self.slot_for(&intake, (vehicle, fix), guess, Some(&mut heads)) {
+                        Ok(slot) => self.judge(&intake, &mut heads, slot, fix),
+                        Err(verdict) => verdict,
+                    },
+                );
+            }
+        }
+        heads.is_in_use = true;
+        self.heads = Some(heads);
+        verdicts
+    }
+
+    /// Takes an entry whose verdicts nobody awaits. It reads nothing of the vehicles that have a slot in it.
+    pub fn take_packed(&mut self, fixes: &PackedFixes) {
+        // A leader's caller may have given up. Its heads would have to be made again for the next.
+        if let Some(is_in_use) = self.heads.as_ref().map(|heads| heads.is_in_use) {
+            self.judge_packed(fixes);
+            return self.heads.iter_mut().for_each(|heads| heads.is_in_use = is_in_use);
+        }
+        let intake = self.intake(self.epoch(), self.received_ms(fixes), true);
+        let mut blocks = self.unpack(fixes);
+        while let Some(block) = blocks.next() {
+            for (row, slot) in block.slots().enumerate() {
+                self.append(&intake, slot, &block.fix(row));
+            }
+        }
+        let (mut rows, mut run) = (fixes.named_rows(), Vec::new());
+        while take_run(&mut rows, &mut run) {
+            let guesses = self.fleet.guess(run.iter().map(|row| row.0), None);
+            for ((vehicle, fix), guess) in run.iter().zip(guesses) {
+                if let Ok(slot) = self.slot_for(&intake, (vehicle, fix), guess, None) {
+                    self.append(&intake, slot, fix);
+                }
+            }
+        }
+    }
+
+    /// About how long it takes to take an entry, with or without its verdicts, as a count of fixes.
+    pub fn entry_cost(&self, fixes: &PackedFixes, with_verdicts: bool) -> usize {
+        match self.heads {
+            Some(_) => fixes.len_max(),
+            None if with_verdicts => fixes.len_max() + self.slots(),
+            None => fixes.len_max() - fixes.slotted() + fixes.slotted() / APPENDS_A_FIX,
         }
     }
 
@@ -89,7 +159,7 @@ impl Shard {
         let (mut rows, mut run) = (batch.iter(), Vec::with_capacity(RUN));
         let mut are_held = Vec::with_capacity(batch.len());
         while take_run(&mut rows, &mut run) {
-            let guesses = self.fleet.guess(run.iter().map(|row| row.0));
+            let guesses = self.fleet.guess(run.iter().map(|row| row.0), None);
             let slots = run.iter().zip(guesses).map(|(row, it)| self.fleet.confirm(it, row.0));
             are_held.extend(slots.map(|slot| slot.is_some()));
         }
@@ -97,141 +167,107 @@ impl Shard {
     }
 
     pub(super) fn epoch(&self) -> Epoch {
-        let open = self.sealed + 1;
-        Epoch {
-            window: self.window(),
-            open,
-            open_ms: self.settings().start_of(open),
-            repeats_from_ms: self.repeats_from_ms(),
-        }
+        Epoch::after(self.settings(), self.sealed)
     }
 
-    /// Gets ready for many fixes at once, by making room for them first. And it loads a small shard
-    /// into the cache, if they would touch most of it anyway: memory is ten times as fast in
-    /// sequence as at random.
-    pub(crate) fn expect_fixes(&mut self, count: usize) {
-        if count * 2 >= self.fleet.records.len() && self.fleet.memory_bytes() <= CACHE_BYTES {
-            self.fleet.prefetch_whole();
-        }
-        self.fleet.sweep(&self.rule, self.floor_ms, count * SWEPT_A_ROW);
-    }
-
-    /// How far into the open slices a fix is, or why it is not to be saved. `known` gives the position
-    /// that its vehicle has for its time.
     #[inline(always)]
-    pub(super) fn screen(
-        &self,
-        epoch: &Epoch,
-        fix: &Fix,
-        received_ms: Millis,
-        known: impl FnOnce() -> Option<Point>,
-    ) -> Result<u32, Verdict> {
-        if fix.time_ms > received_ms + self.rule.settings.ahead_ms_max {
-            return Err(Verdict::Ahead);
-        }
-        if fix.time_ms < epoch.repeats_from_ms {
-            return Err(Verdict::Late);
-        }
-        if let Some(point) = known() {
-            return Err(if point == fix.point { Verdict::Repeat } else { Verdict::Conflict });
-        }
-        let into_open_ms = u32::try_from(fix.time_ms - epoch.open_ms).or(Err(Verdict::Late))?;
-        let fits = fix.time_ms - self.floor_ms < self.rule.span_ms();
-        if fits { Ok(into_open_ms) } else { Err(Verdict::Retry) }
+    fn intake(&self, epoch: Epoch, received_ms: Millis, is_filed: bool) -> Intake {
+        let stamped_through_ms = self.floor_ms + self.rule.span_ms() - 1;
+        let last_ms = stamped_through_ms.min(received_ms + self.settings().ahead_ms_max);
+        Intake { epoch, received_ms, timely_ms: epoch.open_ms..=last_ms, is_filed }
     }
 
-    /// Stores a fix if it is to be saved. Only then does a vehicle without a slot get one.
+    /// The slot of a named fix's vehicle, or the fix's verdict. A new vehicle gets a slot only for a fix that is saved.
     #[inline(always)]
-    pub(super) fn judge(&mut self, epoch: &Epoch, slot: &mut Option<Slot>, row: &Row) -> Verdict {
-        let (vehicle, fix, received_ms) = row;
-        let rule = &self.rule;
-        if slot.is_none() && !self.holding.ranges.has(vehicle) {
-            return Verdict::Moved;
+    fn slot_for(
+        &mut self,
+        intake: &Intake,
+        (vehicle, fix): (&[u8], &Fix),
+        guess: Option<Slot>,
+        heads: Option<&mut Heads>,
+    ) -> Result<Slot, Verdict> {
+        if let Some(slot) = self.fleet.confirm(guess, vehicle) {
+            return Ok(slot);
         }
-        let known = || self.fleet.at((*slot)?, rule, fix.time_ms);
-        let into_open_ms = match self.screen(epoch, fix, *received_ms, known) {
-            Ok(_) if slot.is_none() && self.is_full() => return Verdict::Retry,
-            Ok(into_open_ms) => into_open_ms,
-            Err(verdict) => return verdict,
-        };
-        let slot = *slot.get_or_insert_with(|| self.fleet.add(vehicle));
-        let lead = into_open_ms / rule.settings.slice_ms as u32;
-        let at = self.fleet.store(slot, rule, fix, lead, self.floor_ms);
-        if epoch.open == self.next && self.fleet.fixes(slot, rule).bears_on(at, &epoch.window) {
-            self.touched.push(slot);
+        if !self.holding.ranges.has(vehicle) {
+            return Err(Verdict::Moved);
         }
+        if !intake.is_timely(fix) {
+            return Err(self.refusal(intake, fix));
+        }
+        if (self.fleet.len() + 1) * self.shards as usize > KEYS_MAX {
+            return Err(Verdict::Retry);
+        }
+        let slot = self.fleet.add(vehicle);
+        self.inbox.resize(self.slots());
+        heads.into_iter().for_each(|heads| heads.resize(self.slots()));
+        Ok(slot)
+    }
+
+    #[inline(always)]
+    fn append(&mut self, intake: &Intake, slot: Slot, fix: &Fix) {
+        if intake.is_timely(fix) {
+            self.inbox.push(&intake.epoch, slot, (fix, intake.received_ms), None);
+        }
+    }
+
+    /// Puts a fix in the inbox if it is to be saved.
+    #[inline(always)]
+    fn judge(&mut self, intake: &Intake, heads: &mut Heads, slot: Slot, fix: &Fix) -> Verdict {
+        if (!intake.is_timely(fix) | heads.may_have(slot, fix.time_ms))
+            && let Some(verdict) = self.objection(intake, heads, slot, *fix)
+        {
+            return verdict;
+        }
+        let last_row = &mut heads.mark(slot, fix.time_ms).last_row;
+        self.inbox.push(&intake.epoch, slot, (fix, intake.received_ms), Some(last_row));
         Verdict::Saved
     }
 
-    fn is_full(&self) -> bool {
-        (self.fleet.len() + 1) * self.shards as usize > KEYS_MAX
+    /// Why a fix is not to be saved, if it is not.
+    #[inline(never)]
+    fn objection(
+        &mut self,
+        intake: &Intake,
+        heads: &Heads,
+        slot: Slot,
+        fix: Fix,
+    ) -> Option<Verdict> {
+        let told_ms = self.repeats_from_ms()..=intake.received_ms + self.settings().ahead_ms_max;
+        if told_ms.contains(&fix.time_ms)
+            && heads.may_have(slot, fix.time_ms)
+            && let Some(known) = self.position_at(intake, (slot, heads.last_row(slot)), fix.time_ms)
+        {
+            return Some(if known == fix.point { Verdict::Repeat } else { Verdict::Conflict });
+        }
+        (!intake.is_timely(&fix)).then(|| self.refusal(intake, &fix))
     }
 
-    pub(super) fn note_arrival(&mut self, open: Slice, time_ms: Millis, fixes: usize) {
-        *self.arrived.entry(open).or_default() += fixes;
-        let latest_ms = self.arrivals.entry(open).or_insert(time_ms);
-        *latest_ms = time_ms.max(*latest_ms);
-    }
-
-    /// Fixes with an earlier time have expired.
-    pub fn floor_ms(&self) -> Millis {
-        self.floor_ms
-    }
-
-    /// After [`Self::load`], the saved fixes received at or after this must be reloaded.
-    pub fn reload_from_ms(&self) -> Millis {
-        self.floor_ms - self.settings().ahead_ms_max
-    }
-
-    /// Gives back fixes that were saved before [`Self::capture`], each once, with their `received`
-    /// times. Any order will do, but a vehicle's fixes together and in time order are fastest.
-    /// [`Self::tidy`] must follow, at the latest when each vehicle has had three tracks.
-    ///
-    /// # Panics
-    /// If this shard cannot have saved a fix.
-    pub fn reload<'a>(&mut self, tracks: impl Iterator<Item = (&'a [u8], &'a [(Fix, Millis)])>) {
-        let (rule, floor_ms) = (&self.rule, self.floor_ms);
-        let is_recent = |(fix, _): &&(Fix, Millis)| fix.time_ms >= floor_ms;
-        let stamp = |(fix, received_ms): &(Fix, Millis)| {
-            let settings = &rule.settings;
-            let open_ms = settings.start_of(settings.closed_at(*received_ms) + 1);
-            let into_open_ms = u32::try_from(fix.time_ms - open_ms).expect("it was not late");
-            let in_range = fix.time_ms <= received_ms + settings.ahead_ms_max
-                && fix.time_ms - floor_ms < rule.span_ms();
-            assert!(in_range, "a reloaded fix is too far ahead");
-            rule.stamp(fix, into_open_ms / settings.slice_ms as u32, floor_ms)
-        };
-        let mut tracks = tracks.filter(|(_, track)| track.iter().any(|row| is_recent(&row))).fuse();
-        let (mut run, mut stamped) = (Vec::with_capacity(RUN), Vec::new());
-        while take_run(&mut tracks, &mut run) {
-            let guesses = self.fleet.guess(run.iter().map(|track| track.0));
-            self.fleet.load_shelves(guesses.iter().flatten().map(|&slot| (slot, floor_ms)));
-            for (&(vehicle, track), guess) in run.iter().zip(guesses) {
-                let Some(slot) = self.fleet.confirm(guess, vehicle) else {
-                    assert!(self.holding.renumbered_at.is_some(), "a recent fix has no vehicle");
-                    continue;
-                };
-                // A range that has come back brings the fixes that were saved here before it left.
-                let is_new = |(fix, _): &&(Fix, Millis)| {
-                    self.holding.adopted.is_empty()
-                        || self.fleet.fixes(slot, rule).at(fix.time_ms).is_none()
-                };
-                stamped.clear();
-                stamped.extend(track.iter().filter(is_recent).filter(is_new).map(stamp));
-                if stamped.is_empty() {
-                    continue;
-                }
-                self.fleet.store_track(slot, rule, &stamped, floor_ms);
-                let (_, middle_ms) = track[track.len() - stamped.len().div_ceil(2)];
-                *self.arrived.entry(rule.settings.closed_at(middle_ms) + 1).or_default() +=
-                    stamped.len();
-            }
+    /// The verdict of a fix that is neither timely nor known.
+    fn refusal(&self, intake: &Intake, fix: &Fix) -> Verdict {
+        if fix.time_ms > intake.received_ms + self.settings().ahead_ms_max {
+            Verdict::Ahead
+        } else if fix.time_ms < intake.epoch.open_ms {
+            Verdict::Late
+        } else {
+            Verdict::Retry
         }
     }
 
-    /// Frees the memory that [`Self::reload`] has left unused.
-    pub fn tidy(&mut self) {
-        self.pending.forget();
-        self.fleet.lay_out(&self.rule, self.floor_ms);
+    /// The position that a slot has for an instant, stored or waiting.
+    fn position_at(
+        &mut self,
+        intake: &Intake,
+        (slot, last_row): (Slot, u32),
+        time_ms: Millis,
+    ) -> Option<Point> {
+        self.fleet.tracks.prefetch_place(slot);
+        let waiting =
+            self.inbox.find(&intake.epoch, (slot, last_row), time_ms).unwrap_or_else(|TooLong| {
+                let bucket = slot as usize / BUCKET_SLOTS;
+                self.merge_buckets(bucket..bucket + 1, intake.is_filed);
+                None
+            });
+        self.fleet.fixes(slot, &self.rule).at(time_ms).or(waiting)
     }
 }

@@ -1,83 +1,230 @@
 //! Working out many segments at once, with the widest vector instructions that the machine has.
+//!
+//! On a smooth track, nearly all of an instant's picks lie among the four fixes around it, which are one
+//! load. The few tracks for which they do not are left to the plain rule. The arithmetic is the same.
 
 use convoy_core::{Point, Segment};
-use fearless_simd::{Level, dispatch};
+use fearless_simd::{prelude::*, u32x16};
 
 use super::fixes::{Rule, Window};
-use super::form::Form;
-use crate::track::{Instants, PICKS, Picks, Spot, segment_of};
+use super::form::{NARROW_STAMP_END, STAMP_SHIFT, read_from, stamp_of};
+use super::page::{PAGE_SLOTS, Page, WORDS_BEFORE};
+use crate::track::{PICKS, RECKON_BASE_MS, Spot, segment_of};
 
 const LANES: usize = 32;
+/// A segment's start, its end, and the five of its mean.
+const INSTANTS: usize = 7;
+/// So many of a track's fixes are compared with an instant at once.
+const RUN: usize = 32;
+/// A page whose base is further from the slice than this has no narrow fix near it.
+const FAR_MS: i64 = 1 << 30;
 
-/// The picked fixes of some tracks, by column, in the narrow [`Form`].
+/// What a lane's track gives: no segment, that of the lanes, or one that only the plain rule finds.
+const NO_SEGMENT: i32 = 1;
+const UNUSUAL: i32 = 2;
+
+/// Some narrow tracks, by column.
+#[repr(align(64))]
 pub struct Lanes {
-    words: [[u64; LANES]; PICKS],
-    /// Each track's corner, and how long after the slice's end its stamps start.
-    origins: [[i32; LANES]; 3],
-    /// Where each segment goes.
-    targets: [usize; LANES],
+    /// For each instant, the two fixes through it and the two after. Those that the view lacks are anything.
+    around: [[[u64; 4]; LANES]; INSTANTS],
+    picks: [[u64; LANES]; PICKS],
+    /// How many of the view's fixes are at or before each instant.
+    passed: [[i32; LANES]; INSTANTS],
+    /// How many it has.
+    lens: [i32; LANES],
+    corners: [[i32; LANES]; 2],
+    flags: [i32; LANES],
+}
+
+/// The stamps of sixteen narrow fixes.
+#[inline(always)]
+fn stamps<S: Simd>(simd: S, words: &[u64]) -> u32x16<S> {
+    let halves: &[u32] = bytemuck::cast_slice(&words[..16]);
+    let (first, second) =
+        (u32x16::from_slice(simd, &halves[..16]), u32x16::from_slice(simd, &halves[16..]));
+    let high = if cfg!(target_endian = "little") {
+        first.unzip_high(second)
+    } else {
+        first.unzip_low(second)
+    };
+    high >> (STAMP_SHIFT - u32::BITS)
+}
+
+/// How many of the first `len` fixes are below each bound, none of which is above `highest`.
+#[inline(always)]
+fn count_below<S: Simd>(
+    simd: S,
+    words: &[u64],
     len: usize,
-    /// Just after each instant, and then the view's start, from the slice's end.
-    pub bounds_ms: [i32; 8],
+    bounds: &[u32; 8],
+    highest: u32,
+) -> [usize; 8] {
+    let (mut counts, mut done) = ([0; 8], 0);
+    loop {
+        let run: &[u64; RUN] = words[done..].first_chunk().expect("words follow");
+        let (low, high) = (stamps(simd, &run[..16]), stamps(simd, &run[16..]));
+        let exist = !u64::MAX.unbounded_shl((len - done) as u32);
+        for at in 0..8 {
+            let below =
+                low.simd_lt(bounds[at]).to_bitmask() | high.simd_lt(bounds[at]).to_bitmask() << 16;
+            counts[at] += (below & exist).count_ones() as usize;
+        }
+        done += RUN;
+        if (done >= len) | (stamp_of(run[RUN - 1]) >= highest) {
+            return counts;
+        }
+    }
 }
 
 impl Lanes {
-    pub fn new(window: &Window) -> Self {
-        let bound_ms =
-            |at: usize| window.instants.0.get(at).map_or(window.view_from_ms, |it| it + 1);
-        let bounds_ms = std::array::from_fn(|at| (bound_ms(at) - window.instants.end_ms()) as i32);
+    pub fn new() -> Self {
         Self {
-            words: [[0; LANES]; PICKS],
-            origins: [[0; LANES]; 3],
-            targets: [0; LANES],
-            len: 0,
-            bounds_ms,
+            around: [[[0; 4]; LANES]; INSTANTS],
+            picks: [[0; LANES]; PICKS],
+            passed: [[0; LANES]; INSTANTS],
+            lens: [0; LANES],
+            corners: [[0; LANES]; 2],
+            flags: [0; LANES],
         }
     }
 
+    /// Hands over the place and the segment of each of a page's first `slots` tracks that has one, in order.
+    /// It starts to load the `next` page meanwhile.
     #[inline(always)]
-    pub fn is_full(&self) -> bool {
-        self.len == LANES
-    }
-
-    #[inline(always)]
-    pub fn push(&mut self, target: usize, origin: [i32; 3], words: &[u32], picks: &Picks) {
-        let lane = self.len % LANES;
-        for (pick, column) in self.words.iter_mut().enumerate() {
-            column[lane] = Form::narrow_word(words, picks.get(pick));
+    pub fn each_segment<S: Simd>(
+        &mut self,
+        simd: S,
+        (page, slots, next): (&Page, usize, Option<&Page>),
+        (rule, window): (&Rule, &Window),
+        mut each: impl FnMut(usize, Segment),
+    ) {
+        let radius_m = rule.settings.radius_m;
+        let base_ms = (page.base_ms - window.instants.end_ms()).clamp(-FAR_MS, FAR_MS) as i32;
+        // Just after each instant, and then the view's start.
+        let bounds = std::array::from_fn(|at| {
+            let bound_ms = window.instants.0.get(at).map_or(window.view_from_ms, |it| it + 1);
+            rule.stamps_before(bound_ms, page.base_ms).min(NARROW_STAMP_END.into()) as u32
+        });
+        for first in (0..slots.min(PAGE_SLOTS)).step_by(LANES) {
+            self.load(simd, (page, first, next), (rule, window), &bounds);
+            self.pick(rule, window, base_ms);
+            let out = self.columns(rule, window, base_ms);
+            for lane in 0..LANES {
+                let point = |at: usize| Point { lat_e7: out[at][lane], lon_e7: out[at + 1][lane] };
+                if self.flags[lane] == 0 {
+                    let slack = [out[6][lane] as u16, out[7][lane] as u16, out[8][lane] as u16];
+                    each(
+                        first + lane,
+                        Segment { ends: [point(0), point(2)], mean: point(4), slack, jumps: 0 },
+                    );
+                } else if self.flags[lane] & UNUSUAL != 0
+                    && let Some(segment) = page.fixes(first + lane, rule).segment(window)
+                {
+                    each(first + lane, segment.allowing_for_noise(radius_m));
+                }
+            }
         }
-        [self.origins[0][lane], self.origins[1][lane], self.origins[2][lane]] = origin;
-        (self.targets[lane], self.len) = (target, lane + 1);
     }
 
-    /// Writes each segment to its target, and empties the lanes.
-    pub fn drain(&mut self, rule: &Rule, instants: &Instants, segments: &mut [Segment]) {
-        let out = dispatch!(Level::new(), _ => self.columns(rule, instants));
-        for (lane, &target) in self.targets[..std::mem::take(&mut self.len)].iter().enumerate() {
-            let point = |at: usize| Point { lat_e7: out[at][lane], lon_e7: out[at + 1][lane] };
-            let slack = [out[6][lane] as u16, out[7][lane] as u16, out[8][lane] as u16];
-            segments[target] =
-                Segment { ends: [point(0), point(2)], mean: point(4), slack, jumps: 0 };
+    /// Finds the fixes around each instant, for the tracks from a place on.
+    #[inline(always)]
+    fn load<S: Simd>(
+        &mut self,
+        simd: S,
+        (page, first, next): (&Page, usize, Option<&Page>),
+        (rule, window): (&Rule, &Window),
+        bounds: &[u32; 8],
+    ) {
+        let highest = bounds.iter().copied().fold(0, u32::max);
+        for (lane, track) in page.tracks[first..first + LANES].iter().enumerate() {
+            let place = first + lane;
+            if let Some(next) = next {
+                next.prefetch_share(place);
+            }
+            let (mut len, mut is_usual) =
+                (track.len as usize, !track.form.is_wide() & page.is_smooth(place, window));
+            if window.hides && is_usual {
+                match page.fixes(place, rule).visible(window) {
+                    Some(visible) => len = visible.len(),
+                    None => is_usual = false,
+                }
+            }
+            let words = &page.words[track.start as usize..];
+            let counts = count_below(simd, &words[WORDS_BEFORE..], len, bounds, highest);
+            let before_view = counts[INSTANTS];
+            for at in 0..INSTANTS {
+                let passed = counts[at].max(before_view);
+                self.around[at][lane] =
+                    *words[WORDS_BEFORE + passed - 2..].first_chunk().expect("words follow");
+                self.passed[at][lane] = (passed - before_view) as i32;
+            }
+            self.lens[lane] = (len - before_view) as i32;
+            [self.corners[0][lane], self.corners[1][lane]] = track.form.corner_e7();
+            self.flags[lane] = if is_usual { 0 } else { UNUSUAL };
         }
     }
 
+    /// Does what `track::pick` does, unless a vehicle must be reckoned over more than one leg.
     #[inline(always)]
-    fn columns(&self, rule: &Rule, instants: &Instants) -> [[i32; LANES]; 9] {
-        let (mut out, after_ms) = ([[0; LANES]; 9], instants.after_end_ms());
+    fn pick(&mut self, rule: &Rule, window: &Window, base_ms: i32) {
+        let time_ms = |word: u64| base_ms + rule.offset_ms(stamp_of(word)) as i32;
+        let is_short = |a: u64, b: u64| time_ms(b) - time_ms(a) < RECKON_BASE_MS as i32;
+        let mut are_far_reckoned = [0; LANES];
+        let mut lack_an_end = [0; LANES];
+        for at in 0..2 {
+            let instant_ms = window.instants.0[at] - window.instants.end_ms();
+            let heard_from_ms = (instant_ms - rule.settings.reckon_ms_max) as i32;
+            for lane in 0..LANES {
+                let ([earlier, before, after, _], passed) =
+                    (self.around[at][lane], self.passed[at][lane]);
+                let has_after = passed < self.lens[lane];
+                let can_reckon = (passed >= 2) & (time_ms(before) >= heard_from_ms);
+                self.picks[2 * at][lane] = if has_after { before } else { earlier };
+                self.picks[2 * at + 1][lane] = if has_after { after } else { before };
+                lack_an_end[lane] |= i32::from(!((passed >= 1) & (has_after | can_reckon)));
+                are_far_reckoned[lane] |= i32::from(!has_after & is_short(earlier, before));
+            }
+        }
+        for at in 2..INSTANTS {
+            let first = 4 * (at - 1);
+            for lane in 0..LANES {
+                let [earlier, before, after, later] = self.around[at][lane];
+                let (passed, len) = (self.passed[at][lane], self.lens[lane]);
+                let (has_before, has_after) = (passed >= 1, passed < len);
+                let (a, b) = if has_after { (before, after) } else { (earlier, before) };
+                let (a, b) = if has_before { (a, b) } else { (after, later) };
+                self.picks[first][lane] = if (passed >= 2) & has_after { earlier } else { a };
+                self.picks[first + 1][lane] = a;
+                self.picks[first + 2][lane] = b;
+                self.picks[first + 3][lane] =
+                    if has_before & (passed + 1 < len) { later } else { b };
+                are_far_reckoned[lane] |= i32::from(!(has_before & has_after) & is_short(a, b));
+            }
+        }
         for lane in 0..LANES {
-            let [south, west, base_ms] = &self.origins;
+            let flag =
+                if lack_an_end[lane] != 0 { NO_SEGMENT } else { are_far_reckoned[lane] * UNUSUAL };
+            self.flags[lane] |= flag;
+        }
+    }
+
+    #[inline(always)]
+    fn columns(&self, rule: &Rule, window: &Window, base_ms: i32) -> [[i32; LANES]; 9] {
+        let (mut out, after_ms) = ([[0; LANES]; 9], window.instants.after_end_ms());
+        let radius_m = rule.settings.radius_m;
+        for lane in 0..LANES {
+            let corner = [self.corners[0][lane], self.corners[1][lane]];
             let Segment { ends: [start, end], mean, slack, .. } = segment_of(
-                rule.settings.radius_m,
+                radius_m,
                 after_ms,
                 #[inline(always)]
                 |pick| {
-                    let fix = Form::read_narrow(self.words[pick][lane], [south[lane], west[lane]]);
-                    Spot::new(
-                        base_ms[lane].wrapping_add(rule.offset_ms(fix.stamp) as i32),
-                        fix.point,
-                    )
+                    let fix = read_from(corner, self.picks[pick][lane]);
+                    Spot::new(base_ms + rule.offset_ms(fix.stamp) as i32, fix.point)
                 },
-            );
+            )
+            .allowing_for_noise(radius_m);
             [out[0][lane], out[1][lane]] = [start.lat_e7, start.lon_e7];
             [out[2][lane], out[3][lane]] = [end.lat_e7, end.lon_e7];
             [out[4][lane], out[5][lane]] = [mean.lat_e7, mean.lon_e7];

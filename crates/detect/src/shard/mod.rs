@@ -5,31 +5,36 @@
 //! slices: `sealed`, which decides what is late, and `next`, the slice to detect, which may lag far
 //! behind. One slice takes [`Shard::segments`], [`Shard::revise`] and [`Shard::nominate`], which
 //! only read and so can run on any replica any number of times, and then [`Shard::advance`].
+//!
+//! New fixes wait in an inbox, until [`Shard::merge`] or [`Shard::merge_sealed`] puts them in the tracks.
 
-mod backlog;
 mod change;
 mod cuts;
 mod fixes;
 mod fleet;
 mod form;
 mod handover;
+mod heads;
 mod history;
+mod inbox;
 mod index;
 mod ingest;
 mod lanes;
+mod merge;
 mod nominate;
 mod outcome;
 mod packed;
 mod page;
-mod pending;
 mod prospects;
 mod receipts;
+mod reload;
 mod segments;
 mod snapshot;
+mod tracks;
 mod views;
+mod waiting;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 
 use convoy_core::{Fix, Millis, Point, SHARDS_MAX, Settings, SettingsChange, Slice};
@@ -37,7 +42,6 @@ use convoy_core::{Fix, Millis, Point, SHARDS_MAX, Settings, SettingsChange, Slic
 use crate::chain::{Banner, Linger};
 use crate::track::{Instants, Judgement};
 use crate::{Deferred, Edition};
-pub use backlog::Backlog;
 use fixes::{Rule, Window};
 use fleet::{Fleet, Slot};
 use handover::Holding;
@@ -72,7 +76,12 @@ pub struct Shard {
     /// Fixes before this have expired. It moves only with `next`.
     floor_ms: Millis,
     fleet: Fleet,
-    pending: pending::Pending,
+    inbox: inbox::Inbox,
+    /// Only on a copy that gives verdicts.
+    heads: Option<heads::Heads>,
+    /// What [`Self::reload`] has been given, by bucket.
+    reloaded: Vec<Vec<merge::Arrival>>,
+    merged_span_ms: Option<[Millis; 2]>,
     receipts: receipts::Receipts,
     history: Deferred<History>,
     /// Whether slice `next - 1` has any label, which can so be known without settling the history.
@@ -117,7 +126,10 @@ impl Shard {
             next: first,
             floor_ms: Millis::MIN,
             fleet: Fleet::default(),
-            pending: Default::default(),
+            inbox: inbox::Inbox::new(&settings, first - 1),
+            heads: None,
+            reloaded: Vec::new(),
+            merged_span_ms: None,
             receipts: Default::default(),
             history: Deferred::new(History::new(&settings)),
             has_labels: false,
@@ -141,7 +153,13 @@ impl Shard {
 
     /// Closes every slice up to `through`. An earlier slice than [`Self::sealed`] does nothing.
     pub fn seal(&mut self, through: Slice) {
-        self.sealed = self.sealed.max(through);
+        if through <= self.sealed {
+            return;
+        }
+        self.merge_sealed();
+        self.inbox.seal(self.epoch());
+        self.heads.take_if(|heads| !std::mem::take(&mut heads.is_in_use));
+        self.sealed = through;
     }
 
     /// The latest closed slice.
@@ -165,14 +183,15 @@ impl Shard {
 
     /// About how many fixes it holds. Those that came between two closes count until the last expires.
     pub fn fixes(&self) -> usize {
-        self.arrived.values().sum::<usize>() + self.pending.len()
+        self.arrived.values().sum::<usize>() + self.waiting()
     }
 
     /// About how much memory the shard has allocated. It differs between replicas.
     pub fn memory_bytes(&self) -> usize {
         let banners = self.banners.len() * size_of::<(Slot, Banner)>() * 3 / 2;
         self.fleet.memory_bytes()
-            + self.pending.memory_bytes()
+            + self.inbox.memory_bytes()
+            + self.heads.as_ref().map_or(0, heads::Heads::memory_bytes)
             + self.receipts.memory_bytes()
             + self.history.memory_bytes()
             + banners
@@ -193,7 +212,8 @@ impl Shard {
         }
         let mut arrivals = self.arrivals.iter().map(|(&from, &last)| (from.max(self.next), last));
         let seen = arrivals.find(|&(slice, latest_ms)| latest_ms >= self.stragglers_from_ms(slice));
-        seen.map_or(self.sealed + 1, |(slice, _)| slice.min(self.sealed + 1))
+        let slices = seen.map(|it| it.0).into_iter().chain(self.first_waiting());
+        slices.fold(self.sealed + 1, Slice::min)
     }
 
     /// Passes over idle slices, with the same effect as detecting each.
@@ -204,6 +224,7 @@ impl Shard {
         if next <= self.next {
             return;
         }
+        self.merge_sealed();
         assert!(next <= self.idle_until(), "slice {} is not idle", self.idle_until());
         self.pass_to(next);
     }
@@ -226,6 +247,7 @@ impl Shard {
     /// vehicles' clusters and groups, and keeps their fixes.
     pub fn forget_until(&mut self, next: Slice) {
         self.seal(next - 1);
+        self.merge_sealed();
         self.history = Deferred::new(History::new(self.settings()));
         self.has_labels = false;
         self.forget_groups();
@@ -249,14 +271,23 @@ impl Shard {
         let kept = self.fleet.slots_in_use().max(self.history.slots_in_use(coming)).max(lingering);
         if kept < self.slots() - self.slots() / 4 {
             self.fleet.shrink_to(kept);
+            self.fit_slots();
             let pasts = &mut self.history.get_mut().pasts;
             pasts.truncate(kept);
             pasts.shrink_to_fit();
         }
     }
 
+    /// Follows a change in the count of slots.
+    fn fit_slots(&mut self) {
+        let slots = self.slots();
+        self.inbox.resize(slots);
+        self.heads.iter_mut().for_each(|heads| heads.resize(slots));
+    }
+
     /// Makes a slice the next, and forgets what neither it nor a repeat can need.
     fn move_to(&mut self, next: Slice) {
+        assert_eq!(self.waiting_sealed(), 0, "no fix may expire while it waits");
         // Nothing comes back that an earlier edition has forgotten.
         let floor_ms = self.stragglers_from_ms(next).min(self.repeats_from_ms()).max(self.floor_ms);
         self.next = next;
@@ -268,8 +299,10 @@ impl Shard {
         let duration = self.rule.settings.duration_slices() as Slice;
         self.jumped.retain(|_, slice| next - *slice < duration);
         self.cuts.expire(next);
+        let is_waiting = self.slots_waiting();
         let is_needed = |slot| {
-            history.newest(slot).is_some()
+            is_waiting(slot)
+                || history.newest(slot).is_some()
                 || self.lingering.contains_key(&slot)
                 || self.forming.contains_key(&slot)
                 || self.jumped.contains_key(&slot)
@@ -311,30 +344,20 @@ impl Shard {
         }
     }
 
+    /// A slot's stored fixes that have not expired.
     fn recent(&self, slot: Slot) -> impl DoubleEndedIterator<Item = Fix> {
         self.fleet.fixes(slot, &self.rule).since(self.floor_ms)
     }
 
-    /// The latest positions of at most `count` vehicles, spread evenly over the slots.
+    /// The latest stored positions of at most `count` vehicles, spread evenly over the slots.
     pub fn sample(&self, count: usize) -> Vec<Point> {
         let slots = self.fleet.records.len();
         let chosen = (0..slots as Slot).step_by(slots.div_ceil(count.max(1)).max(1)).take(count);
         chosen.filter_map(|slot| Some(self.recent(slot).next_back()?.point)).collect()
     }
 
-    /// A vehicle's recent fixes in time order, uncleaned, and without speed or heading.
-    pub fn track(&self, vehicle: &[u8]) -> Vec<Fix> {
-        self.fleet.find(vehicle).into_iter().flat_map(|slot| self.recent(slot)).collect()
-    }
-
     /// Every vehicle's slot is below this.
     pub fn slots(&self) -> usize {
         self.fleet.records.len()
-    }
-
-    /// The latest fix, without speed or heading, of each vehicle in some slots that has a recent one.
-    pub fn latest(&self, slots: Range<usize>) -> impl Iterator<Item = (&[u8], Fix)> {
-        let records = (0..).zip(&self.fleet.records).take(slots.end).skip(slots.start);
-        records.filter_map(|(slot, r)| Some((r.vehicle.as_bytes(), self.recent(slot).next_back()?)))
     }
 }

@@ -82,6 +82,7 @@ impl Shard {
         let (outcome, Addendum { second, notices }) = read(outcome).expect("the outcome is whole");
         assert_eq!(outcome.slice, self.next, "the outcome is of another slice");
         assert!(self.next <= self.sealed, "slice {} is still open", self.next);
+        self.merge_sealed();
         let slot_of = |vehicle: Vehicle| {
             self.fleet.find(vehicle.as_bytes()).expect("a candidate keeps its slot")
         };

@@ -115,7 +115,7 @@ impl Block<'_> {
 
     /// A row's time and position.
     #[inline(always)]
-    pub fn bare_fix(&self, row: usize) -> Fix {
+    fn bare_fix(&self, row: usize) -> Fix {
         let [_, after_ms, lat_e7, lon_e7, ..] = &self.columns;
         let point = Point { lat_e7: lat_e7[row], lon_e7: lon_e7[row] };
         Fix::new(self.from_ms + Millis::from(after_ms[row]), point)
@@ -177,8 +177,12 @@ impl Shard {
     pub fn pack(&self, batch: &[u8]) -> (Vec<u8>, Vec<usize>) {
         let kept_from_ms = self.repeats_from_ms() + self.seals_max() * self.settings().slice_ms;
         let is_stable = !self.is_renumbered_since(self.sealed);
-        let is_kept = |slot: &Slot| {
-            is_stable && self.fleet.records[*slot as usize].shelf.reaches(kept_from_ms)
+        let is_kept = |&slot: &Slot| {
+            is_stable
+                && match &self.heads {
+                    Some(heads) => heads.reaches(slot, kept_from_ms),
+                    None => self.fleet.fixes(slot, &self.rule).reaches(kept_from_ms),
+                }
         };
         let mut packer = Packer {
             columns: [[0; BLOCK_LEN]; COLUMNS],
@@ -189,7 +193,7 @@ impl Shard {
         let (mut named, mut named_rows) = (FixBatch::default(), Vec::new());
         let (mut rows, mut run) = (FixBatch::rows_of(batch), Vec::with_capacity(RUN));
         while take_run(&mut rows, &mut run) {
-            let guesses = self.fleet.guess(run.iter().map(|row| row.0));
+            let guesses = self.fleet.guess(run.iter().map(|row| row.0), self.heads.as_ref());
             for ((vehicle, fix), guess) in run.iter().zip(guesses) {
                 if let Some(slot) = self.fleet.confirm(guess, vehicle).filter(is_kept) {
                     packer.push(slot, fix);

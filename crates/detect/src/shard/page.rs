@@ -1,150 +1,127 @@
-//! The memory for the fixes of a run of slots.
+//! The tracks of a run of slots, end to end, with no room between them.
 //!
-//! Each vehicle has a *shelf* in the page: its fixes, and a little room. Shelves lie in slot order,
-//! so a pass over the fleet reads memory in sequence, which costs a tenth of reading it at random.
-//! A vehicle whose shelf is full drops its expired fixes. If that is not enough it moves to a larger
-//! shelf at the page's end, and when enough have left theirs, all are laid out afresh.
-//!
-//! A page is made of blocks of one size, and grows by adding one. So it never leaves the allocator
-//! a hole that the next page cannot use.
+//! A page never takes a single fix. A [merge](super::merge) writes it afresh, while it is in the cache.
 
-use convoy_core::Millis;
+use std::collections::BTreeMap;
+
+use convoy_core::prefetch::{prefetch_far, prefetch_slice};
+use convoy_core::{Millis, Slice};
 
 use super::allocated;
-use super::fixes::{Rule, Shelf};
-use super::fleet::Record;
+use super::fixes::{Fixes, Rule, Stored, Window};
 use super::form::{Form, Stamped};
 
-pub const PAGE_SLOTS: usize = 8_192;
-/// 56 KiB, of which mimalloc fits nine in 512 KiB. A longer shelf has a block to itself.
-const BLOCK_WORDS: usize = 14_336;
+/// At the usual rates, their tracks take about 40 KB.
+pub const PAGE_SLOTS: usize = 256;
+/// How many words before the first track a vector may read, and how many after the last.
+pub const WORDS_BEFORE: usize = 2;
+pub const WORDS_AFTER: usize = 36;
+/// Before any floor, and far from overflowing.
+const NO_BASE_MS: Millis = Millis::MIN / 4;
 
-/// Where a shelf starts.
+/// Where in its page a vehicle's fixes are, and what is known of them.
 #[derive(Clone, Copy, Default)]
-pub struct Place {
-    block: u16,
-    word: u16,
+pub struct Track {
+    /// Its first word, from [`WORDS_BEFORE`].
+    pub start: u32,
+    /// 0 for a wide one.
+    pub len: u32,
+    pub form: Form,
+    /// The fixes from this offset on are smooth. It may be later than it needs to be.
+    pub smooth_from: u32,
+    /// A bit for each slice from that of the base on. If it is set, the track has had a fix in that slice.
+    pub heard: u32,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Page {
-    blocks: Vec<Vec<u32>>,
-    /// The words of all shelves since the last layout, and of those that were left.
-    placed_words: usize,
-    left_words: usize,
+    /// The shard's floor at the last merge.
+    pub base_ms: Millis,
+    pub words: Vec<u64>,
+    /// The tracks that have the wide form, by their places in the page.
+    pub wide: BTreeMap<usize, Vec<Stamped>>,
+    pub tracks: [Track; PAGE_SLOTS],
 }
 
-/// The shelf for that many fixes: room for about 15 s more, with the default settings.
-fn shelf_for(fixes: usize) -> usize {
-    fixes + fixes / 8 + 1
+impl Default for Page {
+    fn default() -> Self {
+        Self {
+            base_ms: NO_BASE_MS,
+            words: vec![0; WORDS_BEFORE + WORDS_AFTER],
+            wide: BTreeMap::new(),
+            tracks: [Track::default(); PAGE_SLOTS],
+        }
+    }
 }
 
 impl Page {
     pub fn memory_bytes(&self) -> usize {
-        self.blocks.iter().map(allocated).sum()
-    }
-
-    pub fn blocks(&self) -> &[Vec<u32>] {
-        &self.blocks
-    }
-
-    /// The words from a shelf's start to the end of its block.
-    #[inline(always)]
-    pub fn words(&self, shelf: &Shelf) -> &[u32] {
-        let Place { block, word } = shelf.place;
-        self.blocks.get(usize::from(block)).map_or(&[], |block| &block[word.into()..])
+        let wide: usize = self.wide.values().map(|it| allocated(it) + 2 * size_of_val(it)).sum();
+        size_of::<Self>() + allocated(&self.words) + wide
     }
 
     #[inline(always)]
-    pub fn words_mut(&mut self, shelf: &Shelf) -> &mut [u32] {
-        let Place { block, word } = shelf.place;
-        self.blocks.get_mut(usize::from(block)).map_or(&mut [], |block| &mut block[word.into()..])
+    fn words_of(&self, track: &Track) -> &[u64] {
+        &self.words[WORDS_BEFORE + track.start as usize..][..track.len as usize]
     }
 
-    /// Moves a shelf's base to `floor_ms`, and leaves room for some fixes stamped from there.
-    #[inline]
-    pub fn make_room(&mut self, shelf: &mut Shelf, rule: &Rule, floor_ms: Millis, new: &[Stamped]) {
-        shelf.expire(self.words_mut(shelf), rule, floor_ms);
-        let len = shelf.len() + new.len();
-        let is_roomy = len + len / 32 <= shelf.capacity();
-        if !is_roomy || !new.iter().all(|&fix| shelf.form().holds(fix)) {
-            self.rewrite(shelf, new, (!is_roomy).then_some(len + len / 4 + 2));
+    #[inline(always)]
+    pub fn fixes<'a>(&'a self, place: usize, rule: &'a Rule) -> Fixes<'a> {
+        let track = &self.tracks[place];
+        let stored = if track.form.is_wide() {
+            Stored::Wide(&self.wide[&place])
+        } else {
+            Stored::Narrow(track.form, self.words_of(track))
+        };
+        Fixes { stored, base_ms: self.base_ms, smooth_from: track.smooth_from, rule }
+    }
+
+    /// Gives a track's [`Track::heard`] from a slice on. A bit that is not set proves nothing.
+    #[inline(always)]
+    pub fn heard_from(&self, rule: &Rule, slice: Slice) -> impl Fn(&Track) -> u32 + use<> {
+        let shift = slice - rule.settings.slice_of(self.base_ms);
+        let shift = u32::try_from(shift).unwrap_or(u32::MAX);
+        move |track| track.heard.unbounded_shr(shift)
+    }
+
+    #[inline(always)]
+    pub fn is_smooth(&self, place: usize, window: &Window) -> bool {
+        window.is_smooth(self.base_ms, self.tracks[place].smooth_from)
+    }
+
+    /// Whether no merge has written it.
+    pub fn is_new(&self) -> bool {
+        self.base_ms == NO_BASE_MS
+    }
+
+    pub fn clear(&mut self, place: usize) {
+        self.tracks[place] = Track::default();
+        self.wide.remove(&place);
+    }
+
+    /// Tests every fix again, after the rule has become stricter.
+    pub fn test_smoothness(&mut self, rule: &Rule) {
+        for place in 0..PAGE_SLOTS {
+            let stored = self.fixes(place, rule).stored;
+            let smooth_from = (1..stored.len()).map(|last| stored.smooth_from(rule, last)).max();
+            self.tracks[place].smooth_from = smooth_from.unwrap_or(0);
         }
     }
 
-    /// Gives a shelf a form that also holds some new fixes, and perhaps a new capacity.
-    fn rewrite(&mut self, shelf: &mut Shelf, new: &[Stamped], capacity: Option<usize>) {
-        let old: Vec<Stamped> = shelf.stamped(self.words(shelf)).collect();
-        let form = Form::fitting(old.iter().chain(new).copied());
-        let (mut place, is_as_wide) = (shelf.place, form.stride() == shelf.form().stride());
-        let moves = capacity.is_some() || !is_as_wide;
-        let capacity = capacity.unwrap_or(shelf.capacity());
-        if moves {
-            self.leave(shelf);
-            place = self.place(capacity * form.stride(), &mut Vec::new());
-        }
-        shelf.move_to(place, capacity, form);
-        let words = self.words_mut(shelf);
-        old.into_iter().enumerate().for_each(|(at, fix)| form.write(words, at, fix));
+    #[inline(always)]
+    pub fn prefetch_track(&self, place: usize) {
+        prefetch_slice(self.words_of(&self.tracks[place]));
     }
 
-    /// Notes that a shelf is no longer used.
-    pub fn leave(&mut self, shelf: &Shelf) {
-        self.left_words += shelf.capacity() * shelf.form().stride();
-    }
-
-    /// Whether over one part in so many is unused, and that is enough to pay for a layout.
-    #[inline]
-    pub fn is_untidy(&self, parts: usize) -> bool {
-        (self.left_words * parts > self.placed_words && self.left_words > BLOCK_WORDS / 4)
-            || self.blocks.len() > usize::from(u16::MAX / 2)
-    }
-
-    /// Adds so many words at the end.
-    fn place(&mut self, words: usize, spare_blocks: &mut Vec<Vec<u32>>) -> Place {
-        if self.blocks.last().is_none_or(|block| block.len() + words > BLOCK_WORDS) {
-            let mut block = spare_blocks.pop().unwrap_or_default();
-            block.clear();
-            block.reserve_exact(words.max(BLOCK_WORDS));
-            self.blocks.push(block);
+    /// For a pass over all pages, which calls this for each place of the page before. That spreads the
+    /// loads over the time in which they can be hidden.
+    #[inline(always)]
+    pub fn prefetch_share(&self, place: usize) {
+        const LINE_WORDS: usize = 8;
+        let share = self.words.as_ptr().wrapping_add(place * self.words.len() / PAGE_SLOTS);
+        for line in 0..3 {
+            prefetch_far(share.wrapping_add(line * LINE_WORDS));
         }
-        let last = self.blocks.len() - 1;
-        let word = self.blocks[last].len();
-        self.blocks[last].resize(word + words, 0);
-        self.placed_words += words;
-        Place { block: last.try_into().expect("a page is laid out in time"), word: word as u16 }
-    }
-
-    /// Puts the shelves back in slot order, each as small as it should be. `records` are the
-    /// page's own.
-    pub fn lay_out(&mut self, records: &mut [Record], rule: &Rule, floor_ms: Millis) {
-        let mut kept = Vec::with_capacity(self.placed_words - self.left_words);
-        for Record { shelf, .. } in &mut *records {
-            shelf.expire(self.words_mut(shelf), rule, floor_ms);
-            let (words, start) = (self.words(shelf), kept.len());
-            if !shelf.form().is_wide() {
-                kept.extend_from_slice(&words[..shelf.len() * shelf.form().stride()]);
-                continue;
-            }
-            let form = Form::fitting(shelf.stamped(words));
-            kept.resize(start + shelf.len() * form.stride(), 0);
-            for (at, fix) in shelf.stamped(words).enumerate() {
-                form.write(&mut kept[start..], at, fix);
-            }
-            shelf.move_to(Place::default(), 0, form);
-        }
-        let (mut spare_blocks, mut kept) = (std::mem::take(self).blocks, &kept[..]);
-        spare_blocks.retain(|block| block.capacity() == BLOCK_WORDS);
-        spare_blocks.reverse();
-        for Record { shelf, .. } in records {
-            if shelf.len() == 0 {
-                *shelf = Shelf::default();
-                continue;
-            }
-            let (capacity, form) = (shelf_for(shelf.len()), shelf.form());
-            shelf.move_to(self.place(capacity * form.stride(), &mut spare_blocks), capacity, form);
-            let words = kept.split_off(..shelf.len() * form.stride()).expect("they were kept");
-            self.words_mut(shelf)[..words.len()].copy_from_slice(words);
-        }
+        prefetch_far(&raw const self.tracks[place]);
     }
 }

@@ -240,7 +240,10 @@ impl Unfiled {
         receipts.each_slot(&fleet, &rule, |slot, rows| {
             visit(fleet.records[slot as usize].vehicle.as_bytes(), rows);
         });
-        whole.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        // Their order so far depends on when this copy merged.
+        whole.sort_unstable_by(|(a, a_row), (b, b_row)| {
+            (a, a_row.0.time_ms).cmp(&(b, b_row.0.time_ms))
+        });
         for run in whole.chunk_by(|a, b| a.0 == b.0) {
             visit(run[0].0.as_bytes(), &Vec::from_iter(run.iter().map(|it| it.1)));
         }
@@ -248,14 +251,15 @@ impl Unfiled {
 }
 
 impl Shard {
-    /// Takes the fixes that [`Self::ingest_backlog`] and [`Self::judge_packed`] have stored since the
+    /// Takes the fixes that [`Self::take_packed`] and [`Self::judge_packed`] have saved since the
     /// last call. It copies the tracks.
     pub fn take_unfiled(&mut self) -> Unfiled {
+        self.merge();
         let receipts = std::mem::take(&mut self.receipts);
         self.with_tracks(receipts)
     }
 
-    /// A copy of those fixes.
+    /// A copy of those fixes that are [merged](Self::merge).
     pub fn unfiled(&self) -> Unfiled {
         self.with_tracks(self.receipts.clone())
     }
@@ -283,7 +287,10 @@ impl Shard {
     /// Those that have alarms, with their vehicles and `received` times.
     pub fn unfiled_alarms(&self) -> Vec<(Vehicle, Fix, Millis)> {
         let alarmed = self.receipts.whole.iter().filter(|(_, (fix, _))| !fix.alarms.is_empty());
-        alarmed.map(|(vehicle, (fix, at_ms))| (vehicle.clone(), *fix, *at_ms)).collect()
+        alarmed
+            .map(|(vehicle, (fix, at_ms))| (vehicle.clone(), *fix, *at_ms))
+            .chain(self.waiting_alarms())
+            .collect()
     }
 
     fn with_tracks(&self, receipts: Receipts) -> Unfiled {

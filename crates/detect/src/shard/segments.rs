@@ -11,8 +11,8 @@ use super::fixes::Window;
 use super::fleet::Slot;
 use super::history::set_bits;
 use super::lanes::Lanes;
+use super::page::PAGE_SLOTS;
 use crate::track::Judgement;
-use convoy_core::prefetch::prefetch;
 
 /// How many vehicles ahead memory is fetched.
 const PREFETCH_AHEAD: usize = 8;
@@ -105,11 +105,11 @@ impl Shard {
     /// Starts to load some vehicles' views.
     pub fn prefetch_views(&self, keys: impl Iterator<Item = u32> + Clone) {
         let slots = keys.map(|key| key / self.shards);
-        slots.clone().for_each(|slot| prefetch(&raw const self.fleet.records[slot as usize]));
-        slots.for_each(|slot| self.fleet.prefetch_view(slot));
+        slots.clone().for_each(|slot| self.fleet.tracks.prefetch_place(slot));
+        slots.for_each(|slot| self.fleet.prefetch_fixes(slot));
     }
 
-    /// The segments of slice [`Self::next`], from the fixes so far. They are final once it is sealed.
+    /// The segments of slice [`Self::next`], from the fixes that are merged. They are final once it is sealed.
     pub fn segments(&self) -> Segments {
         self.segments_of(self.next, Judgement::First)
     }
@@ -141,33 +141,37 @@ impl Shard {
         segment.allowing_for_noise(self.rule.settings.radius_m)
     }
 
+    fn require_views(&self) {
+        assert!(
+            self.sealed < self.next || self.has_views(),
+            "a sealed slice's fixes are merged first"
+        );
+    }
+
     fn segments_of(&self, slice: Slice, judgement: Judgement) -> Segments {
         dispatch!(Level::new(), simd => self.segments_with(simd, slice, judgement))
     }
 
     #[inline(always)]
     fn segments_with(&self, simd: impl Simd, slice: Slice, judgement: Judgement) -> Segments {
-        let (slots, window) = (self.fleet.records.len() as Slot, self.window_on(slice, judgement));
+        self.require_views();
+        let (pages, window) = (self.fleet.tracks.pages(), self.window_on(slice, judgement));
         let mut segments = Vec::with_capacity(self.vehicles());
         let mut keys = Vec::with_capacity(self.vehicles());
-        let mut lanes = Lanes::new(&window);
-        for slot in 0..slots {
-            prefetch(self.fleet.records.as_ptr().wrapping_add(slot as usize + 4 * PREFETCH_AHEAD));
-            self.fleet.prefetch_start((slot + PREFETCH_AHEAD as Slot).min(slots - 1));
-            if self.fleet.fixes(slot, &self.rule).add_segment(
+        let mut lanes = Lanes::new();
+        for (number, page) in pages.iter().enumerate() {
+            let (first, next) = (number * PAGE_SLOTS, pages.get(number + 1).map(|next| &**next));
+            lanes.each_segment(
                 simd,
-                &window,
-                &mut lanes,
-                &mut segments,
-            ) {
-                keys.push(self.key_of(slot));
-            }
-            if lanes.is_full() {
-                lanes.drain(&self.rule, &window.instants, &mut segments);
-            }
+                (page, self.slots() - first, next),
+                (&self.rule, &window),
+                #[inline(always)]
+                |place, segment| {
+                    keys.push(self.key_of((first + place) as Slot));
+                    segments.push(segment);
+                },
+            );
         }
-        lanes.drain(&self.rule, &window.instants, &mut segments);
-        segments.iter_mut().for_each(|it| *it = self.finished(*it));
         let seen = (self.touched_identity.clone(), self.touched.len());
         Segments { slice, segments, keys, seen }
     }
@@ -180,13 +184,14 @@ impl Shard {
             *earlier = self.segments();
             return true;
         }
+        self.require_views();
         let slots = self.touched_since(*seen);
         earlier.seen.1 = self.touched.len();
-        let (records, window) = (&self.fleet.records, self.window());
+        let window = self.window();
         let (mut edits, mut at, mut changed) = (Vec::new(), 0, false);
         for (index, &slot) in slots.iter().enumerate() {
             if let Some(&far) = slots.get(index + 2 * PREFETCH_AHEAD) {
-                prefetch(&raw const records[far as usize]);
+                self.fleet.tracks.prefetch_place(far);
                 self.fleet.prefetch_fixes(slots[index + PREFETCH_AHEAD]);
             }
             let key = self.key_of(slot);

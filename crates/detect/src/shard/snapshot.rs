@@ -98,7 +98,10 @@ impl Capture {
 }
 
 impl Shard {
+    /// # Panics
+    /// Unless it has [merged](Self::merge) all its fixes.
     pub fn capture(&self) -> Capture {
+        assert_eq!(self.waiting(), 0, "a snapshot must count every saved fix");
         let mut vehicles = Vec::with_capacity(self.fleet.records.len() * 16);
         for record in &self.fleet.records {
             vehicles.push(record.vehicle.len() as u8);
@@ -152,6 +155,7 @@ impl Shard {
             other => return Err(LoadError::Version(other)),
         };
         let mut shard = saved.ok().and_then(Self::restore).ok_or(LoadError::Damaged)?;
+        shard.fit_slots();
         shard.shrink(&Judgements::default());
         shard.reload_adopted();
         Ok(shard)

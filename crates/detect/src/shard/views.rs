@@ -10,7 +10,7 @@ use super::fixes::Window;
 use super::fleet::Slot;
 
 impl Shard {
-    /// Whether it still has every fix that a question allows.
+    /// Whether it still has every fix that a question allows. Those of sealed slices must have been merged.
     pub fn remembers(&self, ask: &Ask) -> bool {
         ask.slice <= self.sealed && ask.times_ms.start >= self.floor_ms && !ask.with_speeds
     }
@@ -43,7 +43,21 @@ impl Shard {
         slices: Range<Slice>,
         quiet: Slice,
     ) -> impl Iterator<Item = (Vehicle, Vec<Fix>)> {
+        assert_eq!(self.waiting_sealed(), 0, "the sealed slices' fixes are merged first");
         let settings = self.settings();
+        let (count, is_remembered) =
+            (slices.end - slices.start, settings.start_of(slices.start) >= self.floor_ms);
+        let may_pause = move |heard: u32| {
+            let unheard = !heard & !u32::MAX.unbounded_shl(count as u32);
+            let in_a_row = (1..quiet).fold(unheard, |run, _| run & run >> 1);
+            (in_a_row != 0) | (count > u32::BITS.into()) | !is_remembered
+        };
+        let mut doubtful = Vec::new();
+        self.fleet.tracks.heard_from(&self.rule, slices.start).for_each(|(slot, heard)| {
+            if may_pause(heard) {
+                doubtful.push(slot);
+            }
+        });
         let pauses = move |slot: &Slot| {
             let fixes = self.fleet.fixes(*slot, &self.rule);
             let next_heard = |from: Slice| {
@@ -65,7 +79,7 @@ impl Shard {
         };
         let track =
             |slot| (self.fleet.records[slot as usize].vehicle.clone(), self.recent(slot).collect());
-        (0..self.slots() as Slot).filter(pauses).map(track)
+        doubtful.into_iter().filter(pauses).map(track)
     }
 
     /// Has the vehicles in some slots counted.

@@ -15,8 +15,8 @@ use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice};
 
 pub use cleaning::clean;
 pub use outlook::Outlook;
-pub(crate) use picks::{PICKS, Picks, base, pick_by};
-use picks::{RECKON_BASE_MS, pick};
+use picks::pick;
+pub(crate) use picks::{PICKS, RECKON_BASE_MS, base};
 use position::{Line, Mean, mean_of};
 pub(crate) use position::{Spot, segment_of};
 pub use trace::Trace;
@@ -78,7 +78,7 @@ pub(crate) fn segment_on(
     instants: &Instants,
 ) -> Option<Segment> {
     let picks = pick(settings, track, instants)?;
-    let spot = |pick: usize| spot(&track.fix(picks.get(pick)), instants.end_ms());
+    let spot = |pick: usize| spot(&track.fix(picks[pick]), instants.end_ms());
     Some(segment_of(settings.radius_m, instants.after_end_ms(), spot))
 }
 
@@ -86,7 +86,7 @@ pub(crate) fn segment_on(
 fn first_mean(track: &Cleaned, slice: Slice) -> Option<Mean> {
     let instants = Instants::new(track.settings, slice, Judgement::First);
     let picks = pick(track.settings, track, &instants)?;
-    let picked = |pick: usize| spot(&track.fixes[picks.get(pick)], instants.end_ms());
+    let picked = |pick: usize| spot(&track.fixes[picks[pick]], instants.end_ms());
     Some(mean_of(track.settings.radius_m, instants.after_end_ms(), &picked))
 }
 
@@ -160,28 +160,41 @@ fn off_line_m(a: &Fix, b: &Fix, c: &Fix) -> f64 {
     b.point.distance_m(Line::new(spot(a, b.time_ms), spot(c, b.time_ms), 0.0).point())
 }
 
-/// Whether `b` and `c` surely make a leg, and `b` surely has no excess. It may miss some that do.
+/// A step's time in milliseconds, and how far north and east it goes in 1e-7 degrees.
+pub(crate) type Step = [f64; 3];
+
+/// The steps to `b` and from it.
+#[inline(always)]
+pub(crate) fn steps(a: &Fix, b: &Fix, c: &Fix) -> [Step; 2] {
+    let step = |from: &Fix, to: &Fix| {
+        let north = f64::from(to.point.lat_e7) - f64::from(from.point.lat_e7);
+        let east = f64::from(to.point.lon_e7) - f64::from(from.point.lon_e7);
+        [(to.time_ms - from.time_ms) as f64, north, east]
+    };
+    [step(a, b), step(b, c)]
+}
+
+/// Whether both steps are surely possible, the second is a leg, and the fix between them has no excess. It
+/// may miss some that are so.
 ///
 /// It takes a degree of longitude to be as long as one of latitude, which errs on the safe side and
-/// needs no cosine, division or root.
-#[inline]
-pub(crate) fn is_plainly_smooth(settings: &Settings, a: &Fix, b: &Fix, c: &Fix) -> bool {
+/// needs no cosine, division or root. It has no branch, so a loop over it compiles to vector instructions.
+#[inline(always)]
+pub(crate) fn is_plainly_smooth(settings: &Settings, [into, out]: [Step; 2]) -> bool {
     /// Covers the rounding of a position.
     const MARGIN_M: f64 = 0.1;
-    let step = |from: &Fix, to: &Fix| {
-        let metres = |from: i32, to: i32| (f64::from(to) - f64::from(from)) * METRES_PER_E7;
-        let (from_e7, to_e7) = (from.point, to.point);
-        let span_s = seconds(to.time_ms - from.time_ms);
-        (metres(from_e7.lon_e7, to_e7.lon_e7), metres(from_e7.lat_e7, to_e7.lat_e7), span_s)
+    let in_metres = |[span_ms, north, east]: Step| {
+        (east * METRES_PER_E7, north * METRES_PER_E7, span_ms * 1e-3)
     };
     let is_within =
         |east: f64, north: f64, reach: f64| east * east + north * north <= reach * reach;
     let reach_m = |span_s| STEP_ALLOWANCE_M - MARGIN_M + settings.speed_mps_max * span_s;
-    let ((east_in, north_in, in_s), (east_out, north_out, out_s)) = (step(a, b), step(b, c));
+    let ((east_in, north_in, in_s), (east_out, north_out, out_s)) =
+        (in_metres(into), in_metres(out));
     let allowed_m = settings.radius_m - MARGIN_M + GLITCH_ALLOWANCE_MPS2 * in_s * out_s;
-    // How far `b` is off the line, times the two steps' time.
+    // How far the fix is off the line, times the two steps' time.
     let off = (east_in * out_s - east_out * in_s, north_in * out_s - north_out * in_s);
-    (c.time_ms - b.time_ms <= settings.gap_ms_max)
+    (out[0] <= settings.gap_ms_max as f64)
         & is_within(east_in, north_in, reach_m(in_s))
         & is_within(east_out, north_out, reach_m(out_s))
         & is_within(off.0, off.1, allowed_m * (in_s + out_s))

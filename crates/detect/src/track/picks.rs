@@ -1,76 +1,36 @@
 //! Which fixes a segment is worked out from.
 
 use convoy_core::{Millis, Settings};
-use fearless_simd::{Level, dispatch, i32x8, prelude::*};
 
 use super::{Instants, Legs};
 
 /// Dead reckoning takes its velocity over at least this long, where the legs allow.
-pub(super) const RECKON_BASE_MS: Millis = 5_000;
+pub const RECKON_BASE_MS: Millis = 5_000;
 
 /// Two fixes for each end, whose line it lies on. Then four for each position of the mean: those of its
 /// line, between the far ends of the legs on either side. Where there is no such leg, its fix is a repeat.
 pub const PICKS: usize = 2 * 2 + 5 * 4;
 
-/// The indexes of those fixes: for each of the four, that of each instant.
-pub struct Picks([[i32; 8]; 4]);
-
-impl Picks {
-    #[inline(always)]
-    pub fn get(&self, pick: usize) -> usize {
-        let (which, instant) =
-            if pick < 4 { (1 + pick % 2, pick / 2) } else { (pick % 4, pick / 4 + 1) };
-        self.0[which][instant] as u32 as usize
-    }
-}
-
-/// A track's picks, if it has a position at both ends.
+/// The indexes of a track's picks, if it has a position at both ends.
 #[inline(always)]
-pub fn pick(settings: &Settings, track: &impl Legs, instants: &Instants) -> Option<Picks> {
-    let passed = |at: usize| instants.0.get(at).map_or(0, |&it| track.passed(it) as i32);
-    let passed: [i32; 8] = std::array::from_fn(passed);
-    dispatch!(Level::baseline(), simd => pick_by(simd, settings, track, instants, &passed))
-}
-
-/// The same, given how many fixes are at or before each instant. An eighth count fills a vector.
-#[inline(always)]
-pub fn pick_by<S: Simd>(
-    simd: S,
-    settings: &Settings,
-    track: &impl Legs,
-    instants: &Instants,
-    passed: &[i32; 8],
-) -> Option<Picks> {
-    let start = pick_end(settings, track, passed[0] as usize, instants.0[0])?;
-    let end = pick_end(settings, track, passed[1] as usize, instants.0[1])?;
-    let [first, last] = track.run(passed[1] as usize - 1);
-    // Only a frequent tracker that has just begun, or stopped, needs more than its outer leg.
-    let (mut after_first, mut before_last) = (first as i32 + 1, last as i32 - 1);
-    if (passed[2] as usize <= first) & is_short(track, first) {
-        after_first = base(track, first, first + 1..=last) as i32;
+pub fn pick(settings: &Settings, track: &impl Legs, instants: &Instants) -> Option<[usize; PICKS]> {
+    let passed = instants.0.map(|instant_ms| track.passed(instant_ms));
+    let mut picks = [0; PICKS];
+    picks[..2].copy_from_slice(&pick_end(settings, track, passed[0], instants.0[0])?);
+    picks[2..4].copy_from_slice(&pick_end(settings, track, passed[1], instants.0[1])?);
+    let [first, last] = track.run(passed[1] - 1);
+    for (four, &passed) in picks[4..].as_chunks_mut().0.iter_mut().zip(&passed[2..]) {
+        *four = if passed <= first {
+            let other = base(track, first, first + 1..=last);
+            [first, first, other, other]
+        } else if passed > last {
+            let other = base(track, last, (first..last).rev());
+            [other, other, last, last]
+        } else {
+            [passed.saturating_sub(2).max(first), passed - 1, passed, (passed + 1).min(last)]
+        };
     }
-    if passed[6] as usize > last && is_short(track, last - 1) {
-        before_last = base(track, last, (first..last).rev()) as i32;
-    }
-    // Written out as vectors, since the compiler would merge a loop into the scalar loads that follow.
-    let counts = i32x8::from_slice(simd, passed);
-    let (first, last) = (i32x8::splat(simd, first as i32), i32x8::splat(simd, last as i32));
-    let (is_before, is_after) = (counts.simd_le(first), counts.simd_gt(last));
-    let a = is_before.select(first, is_after.select(i32x8::splat(simd, before_last), counts - 1));
-    let b = is_before.select(i32x8::splat(simd, after_first), counts.min(last));
-    let is_off_legs = is_before | is_after;
-    let before = is_off_legs.select(a, (counts - 2).max(first));
-    let after = is_off_legs.select(b, (counts + 1).min(last));
-    let mut picks = [before.to_array(), a.to_array(), b.to_array(), after.to_array()];
-    for (at, [a, b]) in [start, end].into_iter().enumerate() {
-        (picks[1][at], picks[2][at]) = (a as i32, b as i32);
-    }
-    Some(Picks(picks))
-}
-
-#[inline(always)]
-fn is_short(track: &impl Legs, from: usize) -> bool {
-    track.fix(from + 1).time_ms - track.fix(from).time_ms < RECKON_BASE_MS
+    Some(picks)
 }
 
 /// The two fixes whose line an end lies on. `passed` counts the fixes at or before it.

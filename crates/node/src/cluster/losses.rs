@@ -41,7 +41,7 @@ async fn describe(node: &ClusterNode, loss: &Loss) -> Option<LostFile> {
     let mut received_ms = None;
     if let Some(Role::Shard(shard)) = view.topology.role(loss.group) {
         let copy = node.shards.copy(shard).ok()?;
-        received_ms = Some(copy.machine.peek(|state| state.archive.span_of(&loss.name)).await?);
+        received_ms = Some(copy.machine.glance(|state| state.archive.span_of(&loss.name)).await?);
     }
     Some(LostFile { log: view.topology.name(loss.group), name: loss.file_name(), received_ms })
 }

@@ -69,9 +69,6 @@ impl Call for ReadAlarms {
             if !is_sealed {
                 return Ok(AlarmRows { rows: Vec::new(), through: after });
             }
-        } else {
-            // Until its slice is sealed, a timely row may be in the backlog, which this stores.
-            copy.machine.peek(|_| ()).await;
         }
         let history = node.histories.of(node.log_of(shard)?)?;
         let query = |kind, window| Query { shard, kind, window, vehicles: None };

@@ -44,7 +44,7 @@ async fn recall(copy: &ShardCopy, ask: &Ask) -> Option<Evidence> {
     let begin = |State { shard, .. }: &State| {
         shard.remembers(ask).then(|| (shard.slots(), shard.has_saved_for(ask.slice)))
     };
-    let (slots, has_saved) = copy.machine.peek(begin).await?;
+    let (slots, has_saved) = copy.machine.peek_sealed(begin).await?;
     let mut collector = Collector::new(&copy.machine.charter.settings, ask.clone());
     for vehicles in Vec::from_iter(ask.vehicles.iter().cloned()).chunks(STEP_VEHICLES) {
         copy.machine.glance(|state| state.shard.collect_tracks(vehicles, &mut collector)).await;
@@ -132,7 +132,8 @@ impl ReadEvidence {
         // A file may span a long stop, and only its later rows tell when that ended.
         let onward = Query { window: query.window.start..Millis::MAX, ..query.clone() };
         let read = if is_past { &query } else { &onward };
-        let is_unfiled = copy.machine.glance(|it| it.archive.has_unfiled_in(&query.window)).await;
+        let is_unfiled =
+            copy.machine.peek_sealed(|it| it.archive.has_unfiled_in(&query.window)).await;
         let unfiled_ms = if is_unfiled { &read.window } else { &query.window };
         let look = |state: &crate::shard::State| {
             let (archive, later) = (&state.archive, &onward.window);

@@ -242,7 +242,7 @@ impl Call for ListEvidence {
             let unfiled = file.map_or(Ok(Vec::new()), |file| query.pick(file))?;
             return Ok(Listing { unfiled, ..listing });
         }
-        let (listing, late) = copy.machine.peek(|it| (look(it), it.archive.late().clone())).await;
+        let (listing, late) = copy.machine.glance(|it| (look(it), it.archive.late().clone())).await;
         let encode = move || {
             let rows = late.rows_in(&query.window).filter(|row| query.wants(row.0));
             query.pick(encode_late(rows).into())

@@ -222,7 +222,7 @@ impl Call for SearchNearby {
             let look = |it: &State| (query.sources(it, &history), it.archive.late().clone());
             let (window, vehicles) = (query.window.clone(), query.vehicles.as_deref());
             let (((sources, erasures), late), timely) = match kind {
-                Kind::Late => (copy.machine.peek(look).await, None),
+                Kind::Late => (copy.machine.glance(look).await, None),
                 _ => node.shards.peek_with_unfiled(&copy.machine, &window, vehicles, look).await,
             };
             let encode = move || {

@@ -36,10 +36,10 @@ impl Snapshot {
         {
             return snapshot.clone();
         }
-        let slots = copy.machine.peek(|state| state.shard.slots()).await;
+        let slots = copy.machine.glance(|state| state.shard.slots()).await;
         let mut found = (Vec::with_capacity(slots), Vec::with_capacity(slots));
         for first in (0..slots).step_by(STEP_SLOTS) {
-            let step = copy.machine.peek(|state| {
+            let step = copy.machine.glance(|state| {
                 found.extend(state.shard.latest(first..first + STEP_SLOTS).map(
                     |(vehicle, fix)| (fix.point, (Vehicle::from_utf8_lossy(vehicle), fix.time_ms)),
                 ));

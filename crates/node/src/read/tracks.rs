@@ -170,17 +170,15 @@ impl Call for ReadTracks {
             Query { kind: Kind::Late, window: query.window.start..late_until_ms, ..query.clone() };
         let history = node.histories.of(node.log_of(self.shard)?)?;
         history.require_erasures(&node.histories, query.window.start)?;
-        let look = copy.machine.peek(|state| {
+        let look = copy.machine.glance(|state| {
             let (mut sources, mut erasures) = query.sources(state, &history);
             // One stays listed for as long as a file that it covers is lost.
             erasures.retain(|erasure| erasure.before_ms > query.window.start);
-            let recent = self.vehicles.iter().map(|vehicle| {
+            let recent = self.vehicles.iter().zip(state.shard.tracks(&self.vehicles));
+            let recent = recent.map(|(vehicle, track)| {
                 let erased = erasures.iter().filter(|erasure| erasure.is_of(vehicle.as_bytes()));
                 let before_ms = erased.map(|erasure| erasure.before_ms).max();
-                (
-                    vehicle.clone(),
-                    spared(&settings, state.shard.track(vehicle.as_bytes()), before_ms),
-                )
+                (vehicle.clone(), spared(&settings, track, before_ms))
             });
             // The last minute is asked for after every slice, and memory has all of it but the alarms.
             if !self.is_whole

@@ -171,7 +171,7 @@ impl Call for ReadTrips {
         let copy = node.shards.copy(self.shard)?;
         let mut progress = copy.machine.progress.subscribe();
         drop(timeout(SHARD_LAG, progress.wait_for(|it| it.has_reached(self.slice))).await);
-        let trips = copy.machine.peek(|state| {
+        let trips = copy.machine.glance(|state| {
             let is_there = state.shard.next() == self.slice && state.shard.map_version().is_some();
             is_there.then(|| state.trips.clone())
         });

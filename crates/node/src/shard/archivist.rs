@@ -51,14 +51,16 @@ impl Archivist for ShardMachine {
     }
 
     async fn recent_from_ms(&self) -> Option<Millis> {
-        self.peek(|super::State { shard, archive, .. }| {
+        let look = |super::State { shard, archive, .. }: &super::State| {
             let adopted_ms = shard.has_adopted_fixes().then(|| shard.reload_from_ms());
             archive.span().map(|(first_ms, _)| first_ms).into_iter().chain(adopted_ms).min()
-        })
-        .await
+        };
+        // The fixes in the inbox are the latest.
+        let has_earlier = self.glance(|state| state.archive.spans().next().is_some()).await;
+        if has_earlier { self.glance(look).await } else { self.peek(look).await }
     }
 
     async fn expired_ms(&self) -> Millis {
-        self.peek(|state| state.archive.expired_ms()).await
+        self.glance(|state| state.archive.expired_ms()).await
     }
 }

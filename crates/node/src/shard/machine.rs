@@ -3,8 +3,8 @@
 //! Fixes wait behind every entry, so an entry does only what verdicts depend on. The rest of folding
 //! in a slice, and of making a checkpoint, is deferred to a compute thread that holds no lock.
 //!
-//! Every copy lets fixes gather in a [`Backlog`], which costs less a fix, and empties it before anything
-//! that they could bear on reads or changes the state. Only the leader works out their verdicts at once.
+//! Fixes wait in the shard's inbox until something needs them in its tracks. That merge copies the tracks,
+//! so most copies make one a slice, as they fold it in. Only the leader works out verdicts.
 //!
 //! A checkpoint leaves out the recent fixes, which are most of the state: the archive files that
 //! it lists hold them anyway, and a restore reads them back from there. At the start, they are
@@ -20,7 +20,7 @@ use bytes::Bytes;
 use convoy_core::time::rfc3339;
 use convoy_core::{HashRange, Millis, Slice};
 use convoy_detect::Edition;
-use convoy_detect::{Backlog, PackedFixes, Segments, Shard};
+use convoy_detect::{PackedFixes, Segments, Shard};
 use convoy_formats::archive::{decode_tracks, split};
 use convoy_history::Kind;
 use convoy_replica::{Applied, Checkpoint, Files, Machine};
@@ -41,21 +41,18 @@ use super::sleepers::{Room, Sleepers};
 use super::trips::{PARTS_EACH, ShardTrips};
 use super::{Command, TripsOutcome};
 use crate::Compute;
-use crate::codec::{decode, encode, split_entry};
+use crate::codec::{Verdicts, decode, encode, split_entry};
 
 const CHECKPOINT_EVERY_MS: Millis = 60_000;
 /// A larger batch is applied on an urgent thread, so that it holds up no heartbeat.
 const INLINE_FIXES_MAX: usize = 2_048;
-/// A backlog is stored once it has so many fixes for each 100 vehicles: usually after about 6 s.
-const WAITING_FIXES_PERCENT: usize = 75;
-/// Or so many in all, which take about 20 ms. A leader gives no verdict meanwhile.
-const WAITING_FIXES_MAX: usize = 250_000;
+/// Work before a close is revised after it, so it pays for a merge only once one fix waits for so many vehicles.
+const VEHICLES_A_WAITING_FIX: usize = 8;
 
 pub struct State {
     pub shard: Shard,
     /// The archive files whose fixes a restored shard has yet to take back.
     unloaded: Vec<Bytes>,
-    backlog: Backlog,
     pub trips: ShardTrips,
     pub sleepers: Sleepers,
     /// The outcome of the shard's next slice.
@@ -96,8 +93,6 @@ pub struct ShardMachine {
     urgent: Compute,
     /// The deferred work of the last slice that was folded in.
     settling: Mutex<Option<JoinHandle<()>>>,
-    /// The task that stores the backlog.
-    storing: Mutex<Option<JoinHandle<()>>>,
     /// Cloned by whoever awaits verdicts from this copy.
     proposers: Arc<()>,
     checkpoint_turn: Arc<tokio::sync::Mutex<()>>,
@@ -118,7 +113,6 @@ impl State {
             sleepers: Sleepers::new(*shard.settings()),
             shard,
             unloaded: Vec::new(),
-            backlog: Backlog::default(),
             trips,
             staged: None,
             shipments: BTreeMap::new(),
@@ -157,36 +151,44 @@ impl State {
         });
     }
 
-    fn judge(&mut self, fixes: PackedFixes) -> Bytes {
-        let Self { shard, backlog, archive, .. } = self;
-        let verdicts = shard.judge_packed(backlog, fixes, |_, _, at_ms| archive.note_saved(at_ms));
-        encode(&verdicts).into()
-    }
-
-    fn is_backlog_due(&self) -> bool {
-        let fixes_max = self.shard.slots() * WAITING_FIXES_PERCENT / 100;
-        self.backlog.len_max() >= fixes_max.min(WAITING_FIXES_MAX)
-    }
-
-    /// Whether it has stored all that the next slice's views can hold so far.
+    /// Whether its tracks have what work on the next slice needs: all of its views once it is sealed.
     fn has_views(&self) -> bool {
+        let shard = &self.shard;
+        let is_open = shard.sealed() < shard.next();
         self.unloaded.is_empty()
-            && (self.backlog.is_empty() || self.shard.sealed() >= self.shard.next())
+            && (shard.has_views()
+                || (is_open && shard.waiting() * VEHICLES_A_WAITING_FIX < shard.vehicles()))
     }
 
-    fn store_backlog(&mut self) {
+    fn prepare_views(&mut self) {
+        self.reload();
+        if self.shard.sealed() < self.shard.next() {
+            self.shard.merge();
+        } else if !self.shard.has_views() {
+            self.shard.merge_sealed();
+        }
+        self.note_saved();
+    }
+
+    /// Tells the archive when the fixes were received that the shard has merged since.
+    fn note_saved(&mut self) {
+        for received_ms in self.shard.take_merged_span().into_iter().flatten() {
+            self.archive.note_saved(received_ms);
+        }
+    }
+
+    fn reload(&mut self) {
         for file in std::mem::take(&mut self.unloaded) {
             for tracks in decode_tracks(&file, self.shard.floor_ms()).expect("it has been split") {
                 self.shard.reload(tracks.expect("the file has its checksum").iter());
             }
             self.shard.tidy();
         }
-        let Self { shard, backlog, archive, .. } = self;
-        shard.ingest_backlog(backlog, |_, _, at_ms| archive.note_saved(at_ms));
     }
 
     /// Returns the work that it has deferred.
     fn advance(&mut self, next: Slice) -> impl FnOnce() + Send + use<> {
+        self.shard.merge_sealed();
         self.sleepers.follow(&self.shard, next);
         if let Some(outcome) = self.staged.take() {
             let (trips, groups): (TripsOutcome, _) = split_entry(&outcome);
@@ -221,6 +223,8 @@ impl State {
         keep_from_ms: Millis,
         sleepers_room: Arc<Room>,
     ) -> impl FnOnce() -> Checkpoint + Send + use<> {
+        self.shard.merge();
+        self.note_saved();
         let make_files = self.archive.cut(&mut self.shard);
         let remove_files = self.archive.expire(keep_from_ms.min(self.shard.reload_from_ms()));
         let archive = self.archive.save();
@@ -259,7 +263,6 @@ impl ShardMachine {
             compute: node.env.compute.clone(),
             urgent: node.env.urgent.clone(),
             settling: Mutex::default(),
-            storing: Mutex::default(),
             proposers: Arc::default(),
             checkpoint_turn: node.checkpoint_turn.clone(),
             progress: watch::Sender::new(state.progress()),
@@ -282,15 +285,27 @@ impl ShardMachine {
         *self.erased_before_ms.lock() = Some(before_ms);
     }
 
-    /// Takes a short look at the state.
+    /// Takes a short look at the state, with every fix that has been applied in its tracks and its archive.
+    /// That may cost a merge.
     pub async fn peek<T>(&self, look: impl FnOnce(&State) -> T) -> T {
-        if !self.glance(|state| state.backlog.is_empty()).await {
-            self.change(0, |_| ()).await;
-        }
+        self.merge(Shard::waiting, Shard::merge).await;
         self.glance(look).await
     }
 
-    /// [`Self::peek`], for a look that can do without the last few seconds' fixes of open slices.
+    /// The same, with every fix that came before the latest seal.
+    pub async fn peek_sealed<T>(&self, look: impl FnOnce(&State) -> T) -> T {
+        self.merge(Shard::waiting_sealed, Shard::merge_sealed).await;
+        self.glance(look).await
+    }
+
+    async fn merge(&self, waiting: fn(&Shard) -> usize, merge: fn(&mut Shard)) {
+        let fixes = self.glance(|it| it.shard.merge_cost(waiting(&it.shard))).await;
+        if fixes > 0 {
+            self.change(fixes, move |state| merge(&mut state.shard)).await;
+        }
+    }
+
+    /// The same, for a look that does without the fixes in the shard's inbox, or searches that itself.
     pub async fn glance<T>(&self, look: impl FnOnce(&State) -> T) -> T {
         look(&*self.hold().await)
     }
@@ -303,8 +318,8 @@ impl ShardMachine {
                 return state;
             }
             drop(state);
-            let (is_loaded, published) =
-                (|it: &State| it.unloaded.is_empty(), self.progress.clone());
+            let is_loaded = |state: &State| state.unloaded.is_empty();
+            let published = self.progress.clone();
             let publish = move |state: &State| state.publish(&published);
             study(self.compute.clone(), self.state.clone(), is_loaded, publish).await;
         }
@@ -333,28 +348,21 @@ impl ShardMachine {
         self.note_stamp(stamp_ms);
         let mut state = self.state.clone().write_owned().await;
         state.archive.bounds.stamp_ms = state.archive.bounds.stamp_ms.max(stamp_ms);
-        if Arc::strong_count(&self.proposers) > 1 {
-            let is_long = state.backlog.len_to_judge(&fixes) > INLINE_FIXES_MAX;
-            let published = self.progress.clone();
-            let judge = move || {
-                let verdicts = state.judge(fixes);
-                state.publish(&published);
-                (verdicts, state.is_backlog_due())
+        let is_awaited = Arc::strong_count(&self.proposers) > 1;
+        let is_long = state.shard.entry_cost(&fixes, is_awaited) > INLINE_FIXES_MAX;
+        let published = self.progress.clone();
+        let mut take = move || {
+            let reply = if is_awaited {
+                encode(&Verdicts(state.shard.judge_packed(&fixes))).into()
+            } else {
+                state.shard.take_packed(&fixes);
+                Bytes::new()
             };
-            let (verdicts, is_due) = if is_long { self.urgent.run(judge).await } else { judge() };
-            if is_due {
-                self.change(0, |_| ()).await;
-            }
-            return verdicts;
-        }
-        state.backlog.push(fixes);
-        let mut storing = self.storing.lock();
-        if state.is_backlog_due() && storing.as_ref().is_none_or(JoinHandle::is_finished) {
-            let is_stored = |state: &State| state.backlog.is_empty();
-            let store = study(self.compute.upkeep(), self.state.clone(), is_stored, |_| ());
-            *storing = Some(tokio::spawn(store));
-        }
-        Bytes::new()
+            state.note_saved();
+            state.publish(&published);
+            reply
+        };
+        if is_long { self.urgent.run(take).await } else { take() }
     }
 
     /// Says whether the rows are kept. Their time is held between two closes, as that of timely ones is.
@@ -381,11 +389,12 @@ impl ShardMachine {
         work: impl FnOnce(&mut State) -> T + Send + 'static,
     ) -> T {
         let mut state = self.state.clone().write_owned().await;
-        let is_long = fixes.saturating_add(state.backlog.len_max()) > INLINE_FIXES_MAX;
+        let is_long = fixes > INLINE_FIXES_MAX;
         let published = self.progress.clone();
         let work = move || {
-            state.store_backlog();
+            state.reload();
             let result = work(&mut state);
+            state.note_saved();
             state.publish(&published);
             result
         };
@@ -453,11 +462,11 @@ async fn study<T: Send + 'static>(
         return turn.run(move || work(&whole)).await;
     }
     let mut state = state.write_owned().await;
-    let store_first = move || {
-        state.store_backlog();
+    let prepare_first = move || {
+        state.prepare_views();
         work(&state.downgrade())
     };
-    turn.run(store_first).await
+    turn.run(prepare_first).await
 }
 
 #[async_trait]
@@ -483,7 +492,9 @@ impl Machine for ShardMachine {
                     shard.seal(through);
                     sleepers.seal(shard.next());
                 };
-                self.change(0, seal).await;
+                // A seal merges only what the one before has left, as when detection lags.
+                let fixes = self.glance(|it| it.shard.merge_cost(it.shard.waiting_sealed())).await;
+                self.change(fixes, seal).await;
             }
             Command::RecallSleepers => {
                 let recall = move |State { shard, sleepers, .. }: &mut State| {
@@ -591,7 +602,6 @@ mod tests {
             compute: compute.clone(),
             urgent: compute,
             settling: Mutex::default(),
-            storing: Mutex::default(),
             proposers: Arc::default(),
             checkpoint_turn: Arc::default(),
             progress: watch::Sender::new(state.progress()),

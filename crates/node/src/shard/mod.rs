@@ -34,7 +34,7 @@ pub use self::machine::{ShardMachine, State};
 use crate::Env;
 use crate::base::BaseNode;
 use crate::chunks::Proposer;
-use crate::codec::{decode, entry, split_entry};
+use crate::codec::{Verdicts, decode, entry, split_entry};
 use crate::history::HistoryNode;
 use crate::rpc::{Call, Fault, Result};
 
@@ -150,10 +150,10 @@ impl ShardCopy {
         let _awaiting = self.machine.await_verdicts();
         let Some((packed, named_rows)) = self.machine.pack(batch) else {
             let named = entry(&Command::Fixes { received_ms }, batch);
-            return Ok(decode(&self.replica.propose_bulk(named).await?));
+            return Ok(decode::<Verdicts>(&self.replica.propose_bulk(named).await?).0);
         };
         let packed = entry(&Command::PackedFixes { received_ms }, &packed);
-        let verdicts = decode(&self.replica.propose_bulk(packed).await?);
+        let Verdicts(verdicts) = decode(&self.replica.propose_bulk(packed).await?);
         Ok(PackedFixes::reorder(verdicts, &named_rows))
     }
 }

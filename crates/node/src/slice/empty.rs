@@ -24,7 +24,9 @@ impl Call for AskIfEmpty {
     async fn serve(self, node: &Arc<SliceNode>, _: Bytes) -> Result<bool> {
         let (machine, slice) = (&node.shards.copy(self.shard)?.machine, self.slice);
         machine.progress.subscribe().wait_for(|progress| progress.sealed >= slice).await.ok();
-        Ok(machine.peek(|state| state.shard.next() == slice && state.idle_until() > slice).await)
+        Ok(machine
+            .peek_sealed(|state| state.shard.next() == slice && state.idle_until() > slice)
+            .await)
     }
 }
 

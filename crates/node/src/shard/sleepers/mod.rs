@@ -69,9 +69,8 @@ pub struct Recalled {
 
 /// Whether a shard has a vehicle's range, and remembers no fix of it after these.
 fn are_last(shard: &Shard, vehicle: &Vehicle, fixes: &[Fix]) -> bool {
-    let time_ms = |track: &[Fix]| track.last().map(|fix| fix.time_ms);
-    shard.ranges().has(vehicle.as_bytes())
-        && time_ms(&shard.track(vehicle.as_bytes())) <= time_ms(fixes)
+    let last_ms = fixes.last().map_or(Millis::MIN, |fix| fix.time_ms);
+    shard.ranges().has(vehicle.as_bytes()) && !shard.has_fix_after(vehicle.as_bytes(), last_ms)
 }
 
 /// A backlog has many rows for each vehicle, and only one of them need look at the table.

@@ -1,0 +1,262 @@
+//! The timely fixes that wait for a merge, in the log's order, by buckets of slots.
+//!
+//! Appending reads nothing of the vehicle, so on a copy that does not lead some rows repeat a time. The
+//! first of each time counts. Rows are of two *epochs* at most: that before the latest seal, and the open one.
+
+use std::ops::Range;
+
+use convoy_core::prefetch::prefetch;
+use convoy_core::{Alarms, Fix, Millis, Point, Settings, Slice};
+
+use super::allocated;
+use super::fleet::Slot;
+use super::tracks::BUCKET_SLOTS;
+
+/// The fields of [`Row::head`], from the lowest bit up. No settings let a fix be 2^21 ms into the open slices,
+/// or let a slice last 2^16 ms.
+const PLACE: Range<u32> = 0..BUCKET_SLOTS.ilog2();
+const INTO_OPEN_MS: Range<u32> = PLACE.end..PLACE.end + 21;
+const AFTER_CLOSE_MS: Range<u32> = INTO_OPEN_MS.end..INTO_OPEN_MS.end + 16;
+const LINK: Range<u32> = AFTER_CLOSE_MS.end..u64::BITS;
+/// The link to a row that is at least so far back.
+const FAR: u32 = (1 << (LINK.end - LINK.start)) - 1;
+/// The most rows of one vehicle that a search goes through.
+const CHAIN_MAX: usize = 128;
+const HEADINGS: u32 = 36_001;
+
+/// The time between two seals.
+#[derive(Clone, Copy)]
+pub struct Epoch {
+    /// The earliest open slice: the first whose view holds its fixes.
+    pub open: Slice,
+    pub open_ms: Millis,
+    /// The close of the slice before.
+    pub closed_ms: Millis,
+}
+
+impl Epoch {
+    pub fn after(settings: &Settings, sealed: Slice) -> Self {
+        let open = sealed + 1;
+        Self { open, open_ms: settings.start_of(open), closed_ms: settings.close_of(sealed) }
+    }
+}
+
+/// A fix, without its speed, heading and alarms.
+#[derive(Clone, Copy)]
+pub struct Row {
+    /// Its place in the bucket and its two times. A leader adds how many rows back its vehicle's last is.
+    head: u64,
+    pub point: Point,
+}
+
+impl Row {
+    #[inline(always)]
+    fn field(&self, bits: Range<u32>) -> u32 {
+        (self.head >> bits.start) as u32 % (1 << (bits.end - bits.start))
+    }
+
+    #[inline(always)]
+    pub fn place(&self) -> usize {
+        self.field(PLACE) as usize
+    }
+
+    #[inline(always)]
+    pub fn time_ms(&self, epoch: &Epoch) -> Millis {
+        epoch.open_ms + Millis::from(self.after_open_ms())
+    }
+
+    #[inline(always)]
+    pub fn after_open_ms(&self) -> u32 {
+        self.field(INTO_OPEN_MS)
+    }
+
+    #[inline(always)]
+    pub fn received_ms(&self, epoch: &Epoch) -> Millis {
+        epoch.closed_ms + Millis::from(self.field(AFTER_CLOSE_MS))
+    }
+
+    #[inline(always)]
+    fn link(&mut self, rows_back: u32) {
+        let unlinked = self.head & ((1 << LINK.start) - 1);
+        self.head = unlinked | u64::from(rows_back.min(FAR)) << LINK.start;
+    }
+}
+
+/// A vehicle's waiting rows are too many, or too far apart, to be searched.
+pub struct TooLong;
+
+#[derive(Clone, Default)]
+pub struct Bucket {
+    pub rows: Vec<Row>,
+    /// The speed and heading of each row, through the last that has either.
+    motions: Vec<u32>,
+    /// The rows that have alarms or an accuracy, by index.
+    alarms: Vec<(usize, Alarms)>,
+    /// How many rows are from before the seal.
+    pub sealed: usize,
+    /// The first row's number. The numbers run on, and wrap, so that no link need be cleared.
+    first: u32,
+    /// How many rows it has been given since the seal.
+    given: usize,
+}
+
+impl Bucket {
+    /// The fix of the row at an index.
+    #[inline(always)]
+    pub fn fix(&self, at: usize, epoch: &Epoch) -> Fix {
+        let row = &self.rows[at];
+        let mut fix = Fix::new(row.time_ms(epoch), row.point);
+        if let Some(motion) = self.motions.get(at) {
+            let decode = |code: u32| code.checked_sub(1).map(|value| value as u16);
+            (fix.speed_cms, fix.heading_cdeg) =
+                (decode(motion / HEADINGS), decode(motion % HEADINGS));
+        }
+        if let Ok(found) = self.alarms.binary_search_by_key(&at, |it| it.0) {
+            fix.alarms = self.alarms[found].1;
+        }
+        fix
+    }
+
+    /// The places of the rows that have alarms.
+    pub fn alarmed_places(&self) -> impl Iterator<Item = usize> {
+        self.alarms.iter().filter(|it| !it.1.is_empty()).map(|it| self.rows[it.0].place())
+    }
+
+    /// Drops so many rows from the front.
+    pub fn remove(&mut self, count: usize) {
+        self.rows.drain(..count);
+        self.motions.drain(..count.min(self.motions.len()));
+        self.alarms.drain(..self.alarms.partition_point(|it| it.0 < count));
+        self.alarms.iter_mut().for_each(|it| it.0 -= count);
+        self.sealed = self.sealed.saturating_sub(count);
+        self.first = self.first.wrapping_add(count as u32);
+    }
+
+    /// Links the row at an index to its vehicle's row with the number `last`, and makes that its own number.
+    #[inline(always)]
+    pub fn link(&mut self, at: usize, last: &mut u32) {
+        let number = self.first.wrapping_add(at as u32);
+        let back = number.wrapping_sub(std::mem::replace(last, number));
+        self.rows[at].link(if back as usize <= at { back } else { 0 });
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        self.rows.reserve_exact(self.rows.len() / 8 + 32);
+    }
+
+    fn memory_bytes(&self) -> usize {
+        allocated(&self.rows) + allocated(&self.motions) + allocated(&self.alarms)
+    }
+}
+
+#[derive(Clone)]
+pub struct Inbox {
+    pub buckets: Vec<Bucket>,
+    /// That of the rows from before the seal.
+    pub sealed_epoch: Epoch,
+}
+
+impl Inbox {
+    pub fn new(settings: &Settings, sealed: Slice) -> Self {
+        Self { buckets: Vec::new(), sealed_epoch: Epoch::after(settings, sealed - 1) }
+    }
+
+    pub fn len(&self) -> usize {
+        self.buckets.iter().map(|bucket| bucket.rows.len()).sum()
+    }
+
+    /// How many rows are from before the seal.
+    pub fn sealed_len(&self) -> usize {
+        self.buckets.iter().map(|bucket| bucket.sealed).sum()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.buckets.iter().map(Bucket::memory_bytes).sum()
+    }
+
+    /// Any slots that go must have no rows.
+    pub fn resize(&mut self, slots: usize) {
+        self.buckets.resize_with(slots.div_ceil(BUCKET_SLOTS), Bucket::default);
+    }
+
+    /// Ends the `open` epoch, and gives back the room that it has not needed.
+    pub fn seal(&mut self, open: Epoch) {
+        assert_eq!(self.sealed_len(), 0, "the rows of the epoch before are merged first");
+        self.sealed_epoch = open;
+        for bucket in &mut self.buckets {
+            bucket.sealed = bucket.rows.len();
+            let given = std::mem::take(&mut bucket.given);
+            if bucket.rows.capacity() > given * 3 / 2 {
+                bucket.rows.shrink_to(given * 5 / 4);
+            }
+            bucket.motions.shrink_to(bucket.rows.capacity());
+            bucket.alarms.shrink_to_fit();
+        }
+    }
+
+    /// Appends a fix that is timely in the `open` epoch. A leader gives the number of the vehicle's `last` row.
+    #[inline(always)]
+    pub fn push(
+        &mut self,
+        open: &Epoch,
+        slot: Slot,
+        (fix, received_ms): (&Fix, Millis),
+        last: Option<&mut u32>,
+    ) {
+        let bucket = &mut self.buckets[slot as usize / BUCKET_SLOTS];
+        let at = bucket.rows.len();
+        if at == bucket.rows.capacity() {
+            bucket.grow();
+        }
+        let head = u64::from(slot) % BUCKET_SLOTS as u64
+            | ((fix.time_ms - open.open_ms) as u64) << INTO_OPEN_MS.start
+            | ((received_ms - open.closed_ms) as u64) << AFTER_CLOSE_MS.start;
+        // The processor cannot follow so many streams by itself.
+        prefetch(bucket.rows.as_ptr().wrapping_add(at + 16));
+        bucket.rows.push(Row { head, point: fix.point });
+        bucket.given += 1;
+        if let Some(last) = last {
+            bucket.link(at, last);
+        }
+        if fix.speed_cms.is_some() | fix.heading_cdeg.is_some() {
+            let encode = |value: Option<u16>| value.map_or(0, |value| u32::from(value) + 1);
+            bucket.motions.resize(at, 0);
+            bucket.motions.push(encode(fix.speed_cms) * HEADINGS + encode(fix.heading_cdeg));
+        }
+        if fix.alarms.bits() != 0 {
+            bucket.alarms.push((at, fix.alarms));
+        }
+    }
+
+    /// The epoch of a bucket's row at an index.
+    #[inline(always)]
+    pub fn epoch_at<'a>(&'a self, open: &'a Epoch, bucket: &Bucket, at: usize) -> &'a Epoch {
+        if at < bucket.sealed { &self.sealed_epoch } else { open }
+    }
+
+    /// The first position that waits for a slot and a time, by the links from its row with the number `last`.
+    /// A stale link leads to another vehicle's row, or to none.
+    pub fn find(
+        &self,
+        open: &Epoch,
+        (slot, last): (Slot, u32),
+        time_ms: Millis,
+    ) -> Result<Option<Point>, TooLong> {
+        let bucket = &self.buckets[slot as usize / BUCKET_SLOTS];
+        let (mut at, mut found) = (last.wrapping_sub(bucket.first) as usize, None);
+        for _ in 0..CHAIN_MAX {
+            let own = bucket.rows.get(at).filter(|row| row.place() == slot as usize % BUCKET_SLOTS);
+            let Some(row) = own else { return Ok(found) };
+            if row.time_ms(self.epoch_at(open, bucket, at)) == time_ms {
+                found = Some(row.point);
+            }
+            match row.field(LINK) {
+                back if back == 0 || back as usize > at => return Ok(found),
+                FAR => return Err(TooLong),
+                back => at -= back as usize,
+            }
+        }
+        Err(TooLong)
+    }
+}

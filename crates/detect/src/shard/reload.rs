@@ -1,0 +1,87 @@
+//! Giving a shard back the fixes that its snapshot leaves out.
+
+use convoy_core::{Fix, Millis};
+
+use super::Shard;
+use super::fleet::RUN;
+use super::form::Stamped;
+use super::ingest::take_run;
+use super::merge::{Arrival, Merge};
+use super::tracks::{BUCKET_SLOTS, Sorted};
+
+impl Shard {
+    /// Fixes with an earlier time have expired.
+    pub fn floor_ms(&self) -> Millis {
+        self.floor_ms
+    }
+
+    /// After [`Self::load`], the saved fixes received at or after this must be reloaded.
+    pub fn reload_from_ms(&self) -> Millis {
+        self.floor_ms - self.settings().ahead_ms_max
+    }
+
+    /// Gives back fixes that were saved before [`Self::capture`], with their `received` times. Any order
+    /// will do, but each vehicle's in time order are fastest. They take 20 bytes each until [`Self::tidy`],
+    /// which must follow before anything else.
+    ///
+    /// # Panics
+    /// If this shard cannot have saved a fix.
+    pub fn reload<'a>(&mut self, tracks: impl Iterator<Item = (&'a [u8], &'a [(Fix, Millis)])>) {
+        let (rule, floor_ms) = (self.rule, self.floor_ms);
+        let (settings, floor_slice) = (rule.settings, rule.settings.slice_of(floor_ms));
+        let is_recent = |(fix, _): &&(Fix, Millis)| fix.time_ms >= floor_ms;
+        let arrival = |place: usize, (fix, received_ms): &(Fix, Millis)| {
+            let slice = settings.slice_of(fix.time_ms);
+            let lead = slice - settings.closed_at(*received_ms) - 1;
+            let in_range = fix.time_ms <= received_ms + settings.ahead_ms_max
+                && fix.time_ms - floor_ms < rule.span_ms();
+            assert!(in_range, "a reloaded fix is too far ahead");
+            let lead = u32::try_from(lead).expect("it was not late");
+            let stamp = rule.stamp((fix.time_ms - floor_ms) as u32, lead);
+            let slice = (slice - floor_slice).min(32) as u16;
+            Arrival {
+                fix: Stamped { stamp, point: fix.point },
+                number: 0,
+                place: place as u16,
+                slice,
+            }
+        };
+        self.reloaded.resize_with(self.slots().div_ceil(BUCKET_SLOTS), Vec::new);
+        let mut tracks = tracks.filter(|(_, track)| track.iter().any(|row| is_recent(&row))).fuse();
+        let mut run = Vec::with_capacity(RUN);
+        while take_run(&mut tracks, &mut run) {
+            let guesses = self.fleet.guess(run.iter().map(|track| track.0), None);
+            for (&(vehicle, track), guess) in run.iter().zip(guesses) {
+                let Some(slot) = self.fleet.confirm(guess, vehicle).map(|slot| slot as usize)
+                else {
+                    assert!(self.holding.renumbered_at.is_some(), "a recent fix has no vehicle");
+                    continue;
+                };
+                let bucket = &mut self.reloaded[slot / BUCKET_SLOTS];
+                let (before, recent) = (bucket.len(), track.iter().filter(is_recent));
+                bucket.extend(recent.map(|row| arrival(slot % BUCKET_SLOTS, row)));
+                let count = bucket.len() - before;
+                let (_, middle_ms) = track[track.len() - count.div_ceil(2)];
+                *self.arrived.entry(settings.closed_at(middle_ms) + 1).or_default() += count;
+            }
+        }
+    }
+
+    /// Stores what [`Self::reload`] was given. A range that has come back brings the fixes that were saved
+    /// here before it left, and those are dropped as repeats.
+    pub fn tidy(&mut self) {
+        self.heads = None;
+        let (mut merge, mut sorted) =
+            (Merge::new(&self.rule, self.floor_ms, self.floor_ms), Sorted::default());
+        for (number, arrivals) in
+            std::mem::take(&mut self.reloaded).into_iter().enumerate().filter(|it| !it.1.is_empty())
+        {
+            self.fleet.tracks.merge(
+                number,
+                arrivals.iter().copied(),
+                (&mut merge, &mut sorted),
+                |_, _, _, _| {},
+            );
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Every slot's recent fixes.
+
+use std::sync::Arc;
+
+use convoy_core::{Millis, Slice};
+use fearless_simd::{Level, dispatch};
+
+use super::fixes::{Fixes, Rule};
+use super::fleet::Slot;
+use super::merge::{Arrival, Merge};
+use super::page::{PAGE_SLOTS, Page};
+
+/// So many slots' new fixes are sorted together, within a core's cache. With fewer, a shard would have
+/// too many lists to append to.
+pub const BUCKET_SLOTS: usize = 8_192;
+const BUCKET_PAGES: usize = BUCKET_SLOTS / PAGE_SLOTS;
+
+/// A clone shares the pages, and so is cheap.
+#[derive(Clone, Default)]
+pub struct Tracks(Vec<Arc<Page>>);
+
+/// One bucket's arrivals by place. Those of one place keep their order.
+#[derive(Default)]
+pub struct Sorted {
+    arrivals: Vec<Arrival>,
+    /// Where each place's start, and the last's end.
+    bounds: Vec<u32>,
+}
+
+impl Sorted {
+    /// A counting sort.
+    #[inline(always)]
+    fn fill(&mut self, places: usize, arrivals: impl ExactSizeIterator<Item = Arrival> + Clone) {
+        self.bounds.clear();
+        self.bounds.resize(places + 1, 0);
+        if self.arrivals.len() < arrivals.len() {
+            self.arrivals.resize(arrivals.len() + arrivals.len() / 8, Arrival::default());
+        }
+        let (ends, sorted, mut total) = (&mut self.bounds[1..], &mut self.arrivals[..], 0);
+        for arrival in arrivals.clone() {
+            ends[usize::from(arrival.place)] += 1;
+        }
+        for count in &mut *ends {
+            total += std::mem::replace(count, total);
+        }
+        for arrival in arrivals {
+            let end = &mut ends[usize::from(arrival.place)];
+            sorted[*end as usize] = arrival;
+            *end += 1;
+        }
+    }
+
+    /// Those of the bucket's page with this number, and their places' bounds.
+    #[inline(always)]
+    fn of_page(&self, number: usize) -> (&[Arrival], &[u32; PAGE_SLOTS + 1]) {
+        let bounds = self.bounds[number * PAGE_SLOTS..].first_chunk().expect("it is a whole page");
+        (&self.arrivals[bounds[0] as usize..bounds[PAGE_SLOTS] as usize], bounds)
+    }
+}
+
+impl Tracks {
+    pub fn pages(&self) -> &[Arc<Page>] {
+        &self.0
+    }
+
+    pub fn page_mut(&mut self, number: usize) -> &mut Page {
+        Arc::make_mut(&mut self.0[number])
+    }
+
+    /// Any slots that go must be empty.
+    pub fn resize(&mut self, slots: usize) {
+        self.0.resize_with(slots.div_ceil(PAGE_SLOTS), Arc::default);
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.0.iter().map(|page| page.memory_bytes()).sum()
+    }
+
+    #[inline(always)]
+    pub fn fixes<'a>(&'a self, slot: Slot, rule: &'a Rule) -> Fixes<'a> {
+        self.0[slot as usize / PAGE_SLOTS].fixes(slot as usize % PAGE_SLOTS, rule)
+    }
+
+    /// Starts loading where a slot's fixes are, which [`Self::prefetch_fixes`] waits for.
+    #[inline(always)]
+    pub fn prefetch_place(&self, slot: Slot) {
+        let page = &self.0[slot as usize / PAGE_SLOTS];
+        convoy_core::prefetch::prefetch(&raw const page.words);
+        convoy_core::prefetch::prefetch(&raw const page.tracks[slot as usize % PAGE_SLOTS]);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_fixes(&self, slot: Slot) {
+        self.0[slot as usize / PAGE_SLOTS].prefetch_track(slot as usize % PAGE_SLOTS);
+    }
+
+    /// Each slot, and for each of 32 slices from one on, a bit that is set only if it had a fix in that.
+    pub fn heard_from(&self, rule: &Rule, slice: Slice) -> impl Iterator<Item = (Slot, u32)> {
+        (0..).step_by(PAGE_SLOTS).zip(&self.0).flat_map(move |(first, page)| {
+            (first..).zip(page.tracks.iter().map(page.heard_from(rule, slice)))
+        })
+    }
+
+    /// Merges new fixes into the pages of a bucket that they are for. `merged` is told of each such page,
+    /// with its first slot and its arrivals.
+    #[inline(always)]
+    pub fn merge(
+        &mut self,
+        bucket: usize,
+        arrivals: impl ExactSizeIterator<Item = Arrival> + Clone,
+        (merge, sorted): (&mut Merge, &mut Sorted),
+        mut merged: impl FnMut(&Merge, Slot, &Page, &[Arrival]),
+    ) {
+        let first = bucket * BUCKET_PAGES;
+        let pages = BUCKET_PAGES.min(self.0.len() - first);
+        sorted.fill(pages * PAGE_SLOTS, arrivals);
+        for number in 0..pages {
+            let own = sorted.of_page(number);
+            if own.0.is_empty() {
+                continue;
+            }
+            let (page, later) = self.0[first + number..].split_first_mut().expect("it is a page");
+            let page = Arc::make_mut(page);
+            rewrite(merge, page, own, later.first().map(|next| &**next));
+            merged(merge, ((first + number) * PAGE_SLOTS) as Slot, page, own.0);
+        }
+    }
+
+    /// Frees the pages that have only expired fixes. The others drop those when they next get a fix.
+    pub fn expire(&mut self, rule: &Rule, floor_ms: Millis) {
+        for page in &mut self.0 {
+            let is_live = (0..PAGE_SLOTS).any(|place| page.fixes(place, rule).reaches(floor_ms));
+            if !is_live && !page.is_new() {
+                *page = Arc::default();
+            }
+        }
+    }
+}
+
+fn rewrite(
+    merge: &mut Merge,
+    page: &mut Page,
+    arrivals: (&[Arrival], &[u32; PAGE_SLOTS + 1]),
+    next: Option<&Page>,
+) {
+    dispatch!(Level::new(), simd => merge.rewrite(simd, page, arrivals, next));
+}
