@@ -72,6 +72,13 @@ pub struct Sample {
     pub part: u32,
 }
 
+impl Sample {
+    #[inline]
+    fn has(self, vehicle: &Vehicle) -> bool {
+        vehicle_hash(vehicle.as_bytes()) as u32 % self.one_in == self.part
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Census {
     /// How many vehicles have fixes, in the sample or not.
@@ -303,22 +310,22 @@ pub struct Collector {
     ask: Ask,
     end_ms: Millis,
     /// The places and then the sites, in and beside each square.
-    grid: HashMap<[i32; 2], Vec<usize>>,
+    grid: foldhash::HashMap<[i32; 2], Vec<usize>>,
     /// The same for the leads, from south to north.
-    leads: HashMap<[i32; 2], Vec<(i32, usize)>>,
+    leads: foldhash::HashMap<[i32; 2], Vec<(i32, usize)>>,
     evidence: Evidence,
 }
 
 impl Collector {
     pub fn new(settings: &Settings, ask: Ask) -> Self {
-        let mut grid = HashMap::<_, Vec<_>>::new();
+        let mut grid = foldhash::HashMap::<_, Vec<_>>::default();
         for (index, &place) in ask.places.iter().chain(&ask.sites).enumerate() {
             let [row, column] = square(place);
             for near in (0..9).map(|step| [row + step / 3 - 1, column + step % 3 - 1]) {
                 grid.entry(near).or_default().push(index);
             }
         }
-        let mut leads = HashMap::<_, Vec<_>>::new();
+        let mut leads = foldhash::HashMap::<_, Vec<_>>::default();
         for (index, Lead { place, .. }) in ask.leads.iter().enumerate() {
             let [[south, west], [north, east]] =
                 [-1.0, 1.0].map(|it| square(place.moved_m([it * (BEHIND_M + STALE_M); 2])));
@@ -343,14 +350,28 @@ impl Collector {
         self.evidence.tracks.extend((!track.is_empty()).then(|| (vehicle.clone(), track)));
     }
 
+    /// Takes the place of [`Self::count`] for a vehicle whose other fixes cannot matter, as is so for nearly
+    /// all, and says whether this is one. `around` has its last fix before the slice's end and its first from
+    /// then on, of which it has at least one.
+    #[inline]
+    pub fn count_if_aside(&mut self, around: &[Fix], vehicle: &Vehicle) -> bool {
+        let is_sampled = self.ask.sample.is_some_and(|it| it.has(vehicle));
+        let is_by_a_lead =
+            || place_at(around, self.end_ms).is_some_and(|it| self.leads.contains_key(&square(it)));
+        let is_by_a_place = || around.iter().any(|fix| self.grid.contains_key(&square(fix.point)));
+        if is_sampled || (!self.leads.is_empty() && is_by_a_lead()) || is_by_a_place() {
+            return false;
+        }
+        self.evidence.census.fleet += u32::from(self.ask.sample.is_some());
+        true
+    }
+
     /// Takes each vehicle once, if the question [needs all](Ask::needs_all).
     pub fn count(&mut self, track: &[Fix], vehicle: impl Fn() -> Vehicle) {
-        if let Some((Sample { one_in, part }, last)) = self.ask.sample.zip(track.last()) {
+        if let Some((sample, last)) = self.ask.sample.zip(track.last()) {
             let (census, vehicle) = (&mut self.evidence.census, vehicle());
             census.fleet += 1;
-            if vehicle_hash(vehicle.as_bytes()) as u32 % one_in == part
-                && stands_at(track, last.point)
-            {
+            if sample.has(&vehicle) && stands_at(track, last.point) {
                 census.standing.insert(vehicle, last.point);
             }
         }

@@ -6,6 +6,7 @@ mod moves;
 
 use std::collections::BTreeMap;
 
+use convoy_core::evidence::{Ask, Collector, Lead, Sample};
 use convoy_core::geo::{LAT_E7_MAX, LON_E7_MAX};
 use convoy_core::{
     Alarms, Fix, FixBatch, Millis, Point, Segment, Settings, Slice, Vehicle, Verdict,
@@ -13,6 +14,7 @@ use convoy_core::{
 use convoy_detect::local::Local;
 use convoy_detect::track::{self, Judgement};
 use convoy_detect::{PackedFixes, Segments, Shard, Unfiled};
+use fearless_simd::Level;
 use rand::prelude::*;
 
 const START_MS: Millis = 1_000_000;
@@ -156,6 +158,35 @@ impl Model {
         assert!(pausing.iter().eq(self.vehicles_of(shard).filter(pauses)));
     }
 
+    /// Asks about the places of the first few vehicles, and takes a census.
+    fn check_counts(&self, shard: &Shard) {
+        let (settings, slice) = (shard.settings(), shard.next());
+        let (from_ms, end_ms) = (shard.floor_ms() + 3_000, settings.end_of(slice));
+        let times_ms = from_ms..end_ms + [-4_000, 0, 9_000][slice as usize % 3];
+        let view = |vehicle: &Vehicle| {
+            let mut view = self.view(vehicle, from_ms, settings.close_of(slice));
+            view.retain(|fix| fix.time_ms < times_ms.end);
+            view
+        };
+        let few = Vec::from_iter(self.vehicles_of(shard).take(8).map(view));
+        let places = Vec::from_iter(few.iter().filter_map(|view| Some(view.last()?.point)));
+        let leads = few.iter().rev().take(3).filter_map(|view| Lead::new(view, end_ms)).collect();
+        let (sites, sample) = (places.clone(), Some(Sample { one_in: 5, part: 1 }));
+        let ask = Ask {
+            slice,
+            times_ms: times_ms.clone(),
+            places,
+            sites,
+            leads,
+            sample,
+            ..Ask::default()
+        };
+        let [mut plain, mut found] = [(); 2].map(|()| Collector::new(settings, ask.clone()));
+        self.vehicles_of(shard).for_each(|vehicle| plain.count(&view(vehicle), || vehicle.clone()));
+        shard.collect_counts(0..shard.slots(), &mut found);
+        assert_eq!(found.finish(true), plain.finish(true));
+    }
+
     fn rows(&self) -> impl Iterator<Item = Row> {
         self.0.iter().flat_map(|(id, track)| track.values().map(|row| (id.clone(), row.0, row.1)))
     }
@@ -172,6 +203,17 @@ fn rows_of(unfiled: Unfiled) -> Vec<Row> {
 fn sorted(mut rows: Vec<Row>) -> Vec<Row> {
     rows.sort_by(|a, b| (&a.0, a.1.time_ms).cmp(&(&b.0, b.1.time_ms)));
     rows
+}
+
+/// All that this processor has.
+fn levels() -> Vec<Level> {
+    let mut levels = vec![Level::baseline(), Level::new()];
+    #[cfg(target_arch = "x86_64")]
+    {
+        levels.extend(Level::new().as_sse4_2().map(Level::Sse4_2));
+        levels.extend(Level::new().as_avx2().map(Level::Avx2));
+    }
+    levels
 }
 
 /// One copy of every shard, and what it has beside each.
@@ -222,6 +264,7 @@ impl Copy {
                 let early = self.shard(number).segments();
                 self.early.insert(number, early);
             }
+            16..=25 => self.shard(number).set_vector_level(*levels().choose(rng).unwrap()),
             _ => {}
         }
     }
@@ -241,6 +284,7 @@ impl Copy {
                 compared += model.check_segments(shard, &second, Judgement::Second);
             }
             model.check_pausing(shard);
+            model.check_counts(shard);
         }
         self.local.detect_under(&self.local.plan(1), 1, |_| {});
         compared

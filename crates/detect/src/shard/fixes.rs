@@ -241,7 +241,9 @@ impl<'a> Fixes<'a> {
     }
 
     pub fn cleaned_view(&self, window: &Window) -> Vec<Fix> {
-        track::clean(&self.rule.settings, &self.view(window))
+        let mut view = self.view(window);
+        track::drop_wild(&self.rule.settings, &mut view);
+        view
     }
 
     pub fn view(&self, window: &Window) -> Vec<Fix> {
@@ -249,6 +251,16 @@ impl<'a> Fixes<'a> {
         let mut view = Vec::with_capacity(recent.len());
         view.extend(recent.filter(|&at| !self.is_hidden(at, window)).map(|at| self.fix(at)));
         view
+    }
+
+    /// The view's last fix before an instant, and its first at or after that.
+    #[inline]
+    pub fn around(&self, window: &Window, time_ms: Millis) -> [Option<Fix>; 2] {
+        let passed = self.count_before(time_ms.max(window.view_from_ms));
+        let is_seen = |at: &usize| !self.is_hidden(*at, window);
+        let before = (0..passed).rfind(is_seen).map(|at| self.fix(at));
+        let after = (passed..self.len()).find(is_seen).map(|at| self.fix(at));
+        [before.filter(|fix| fix.time_ms >= window.view_from_ms), after]
     }
 
     /// The view, if it is known to be smooth.

@@ -71,7 +71,9 @@ impl Form {
 
     #[inline(always)]
     pub fn read(self, word: u64) -> Stamped {
-        read_from(self.corner_e7(), word)
+        let ([south, west], [stamp, north, east]) = (self.corner_e7(), fields(word));
+        let point = Point { lat_e7: south + north as i32, lon_e7: west + east as i32 };
+        Stamped { stamp: stamp as u32, point }
     }
 }
 
@@ -80,13 +82,11 @@ pub fn stamp_of(word: u64) -> u32 {
     (word >> STAMP_SHIFT) as u32
 }
 
-/// A narrow fix, given its track's corner.
+/// A narrow fix's stamp, and how far north and east of its corner it is.
 #[inline(always)]
-pub fn read_from([south, west]: [i32; 2], word: u64) -> Stamped {
-    let north = (word >> OFFSET_BITS) as u32 % OFFSET_END;
-    let east = word as u32 % OFFSET_END;
-    let point = Point { lat_e7: south + north as i32, lon_e7: west + east as i32 };
-    Stamped { stamp: stamp_of(word), point }
+pub fn fields(word: u64) -> [u64; 3] {
+    let end = u64::from(OFFSET_END);
+    [word >> STAMP_SHIFT, (word >> OFFSET_BITS) % end, word % end]
 }
 
 #[cfg(test)]

@@ -209,7 +209,7 @@ impl Inbox {
         if at == bucket.rows.capacity() {
             bucket.grow();
         }
-        let head = u64::from(slot) % BUCKET_SLOTS as u64
+        let head = (u64::from(slot) % BUCKET_SLOTS as u64)
             | ((fix.time_ms - open.open_ms) as u64) << INTO_OPEN_MS.start
             | ((received_ms - open.closed_ms) as u64) << AFTER_CLOSE_MS.start;
         // The processor cannot follow so many streams by itself.

@@ -3,11 +3,13 @@
 //! On a smooth track, nearly all of an instant's picks lie among the four fixes around it, which are one
 //! load. The few tracks for which they do not are left to the plain rule. The arithmetic is the same.
 
+#![allow(clippy::needless_range_loop, reason = "a lane is one index into many columns")]
+
 use convoy_core::{Point, Segment};
 use fearless_simd::{prelude::*, u32x16};
 
 use super::fixes::{Rule, Window};
-use super::form::{NARROW_STAMP_END, STAMP_SHIFT, read_from, stamp_of};
+use super::form::{NARROW_STAMP_END, STAMP_SHIFT, fields, stamp_of};
 use super::page::{PAGE_SLOTS, Page, WORDS_BEFORE};
 use crate::track::{PICKS, RECKON_BASE_MS, Spot, segment_of};
 
@@ -214,14 +216,17 @@ impl Lanes {
         let (mut out, after_ms) = ([[0; LANES]; 9], window.instants.after_end_ms());
         let radius_m = rule.settings.radius_m;
         for lane in 0..LANES {
-            let corner = [self.corners[0][lane], self.corners[1][lane]];
+            let corner = Spot::new(
+                base_ms,
+                Point { lat_e7: self.corners[0][lane], lon_e7: self.corners[1][lane] },
+            );
             let Segment { ends: [start, end], mean, slack, .. } = segment_of(
                 radius_m,
                 after_ms,
                 #[inline(always)]
                 |pick| {
-                    let fix = read_from(corner, self.picks[pick][lane]);
-                    Spot::new(base_ms + rule.offset_ms(fix.stamp) as i32, fix.point)
+                    let [stamp, north, east] = fields(self.picks[pick][lane]);
+                    corner.plus([stamp >> rule.lead_bits, north, east])
                 },
             )
             .allowing_for_noise(radius_m);

@@ -4,10 +4,10 @@
 //! and does all else within the cache, so it pays to gather a slice's fixes first. See `journal/the-store.md`.
 
 use convoy_core::Millis;
-use fearless_simd::{prelude::*, u64x8};
+use fearless_simd::{Level, dispatch, prelude::*, u64x8};
 
 use super::fixes::{Rule, Stored};
-use super::form::{Form, NARROW_STAMP_END, STAMP_SHIFT, Stamped, read_from, stamp_of};
+use super::form::{Form, NARROW_STAMP_END, STAMP_SHIFT, Stamped, fields, stamp_of};
 use super::page::{PAGE_SLOTS, Page, Track, WORDS_AFTER, WORDS_BEFORE};
 use crate::track::{self, Step};
 
@@ -55,10 +55,10 @@ impl Triples {
     #[inline(always)]
     fn drain(&mut self, rule: &Rule, tracks: &mut [Track; PAGE_SLOTS]) {
         let step = |from: u64, to: u64| -> Step {
-            let (from, to) = (read_from([0; 2], from), read_from([0; 2], to));
-            let span_ms = rule.offset_ms(to.stamp) as i32 - rule.offset_ms(from.stamp) as i32;
-            let (from, to) = (from.point, to.point);
-            [span_ms.into(), (to.lat_e7 - from.lat_e7).into(), (to.lon_e7 - from.lon_e7).into()]
+            let (mut from, mut to) = (fields(from), fields(to));
+            from[0] >>= rule.lead_bits;
+            to[0] >>= rule.lead_bits;
+            [0, 1, 2].map(|at| f64::from(to[at].wrapping_sub(from[at]) as i32))
         };
         let ([a, b, c], mut doubtful) = (&self.words, 0_u64);
         for at in 0..TRIPLES {
@@ -79,6 +79,7 @@ impl Triples {
 
 /// One merge, which goes from page to page.
 pub struct Merge<'a> {
+    level: Level,
     rule: &'a Rule,
     floor_ms: Millis,
     /// A fix bears on no smooth track's segment if the two before it have at least this stamp.
@@ -94,9 +95,10 @@ pub struct Merge<'a> {
 
 impl<'a> Merge<'a> {
     /// `horizon_ms` is [`track::Instants::horizon_ms`] of the next slice.
-    pub fn new(rule: &'a Rule, floor_ms: Millis, horizon_ms: Millis) -> Self {
+    pub fn new(level: Level, rule: &'a Rule, floor_ms: Millis, horizon_ms: Millis) -> Self {
         let owners = [(0, Form::default()); TRIPLES];
         Self {
+            level,
             rule,
             floor_ms,
             horizon: rule.stamps_before(horizon_ms + 1, floor_ms),
@@ -109,8 +111,17 @@ impl<'a> Merge<'a> {
 
     /// `arrivals` are by place, and `bounds` says where each place's start in some list, and the last's end.
     /// Of two fixes with one time, the earlier in the list stays. It starts to load the `next` page meanwhile.
+    pub fn rewrite(
+        &mut self,
+        page: &mut Page,
+        arrivals: (&[Arrival], &[u32; PAGE_SLOTS + 1]),
+        next: Option<&Page>,
+    ) {
+        dispatch!(self.level, simd => self.rewrite_with(simd, page, arrivals, next));
+    }
+
     #[inline(always)]
-    pub fn rewrite<S: Simd>(
+    fn rewrite_with<S: Simd>(
         &mut self,
         simd: S,
         page: &mut Page,

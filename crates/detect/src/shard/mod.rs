@@ -38,6 +38,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use convoy_core::{Fix, Millis, Point, SHARDS_MAX, Settings, SettingsChange, Slice};
+use fearless_simd::Level;
 
 use crate::chain::{Banner, Linger};
 use crate::track::{Instants, Judgement};
@@ -63,6 +64,7 @@ fn allocated<T>(items: &Vec<T>) -> usize {
 #[derive(Clone)]
 pub struct Shard {
     rule: Rule,
+    level: Level,
     edition: Edition,
     legacy: Option<change::Legacy>,
     /// Each with its key.
@@ -116,6 +118,7 @@ impl Shard {
         assert!(shard < SHARDS_MAX && shards <= SHARDS_MAX, "no shard {shard} of {shards}");
         let mut new = Self {
             rule: Rule::new(settings),
+            level: Level::new(),
             edition: Edition::default(),
             legacy: None,
             coming: VecDeque::new(),
@@ -149,6 +152,11 @@ impl Shard {
 
     pub fn settings(&self) -> &Settings {
         &self.rule.settings
+    }
+
+    /// Has it use other vector instructions than the machine's best. All give the same results.
+    pub fn set_vector_level(&mut self, level: Level) {
+        self.level = level;
     }
 
     /// Closes every slice up to `through`. An earlier slice than [`Self::sealed`] does nothing.

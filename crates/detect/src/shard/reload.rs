@@ -72,7 +72,7 @@ impl Shard {
     pub fn tidy(&mut self) {
         self.heads = None;
         let (mut merge, mut sorted) =
-            (Merge::new(&self.rule, self.floor_ms, self.floor_ms), Sorted::default());
+            (Merge::new(self.level, &self.rule, self.floor_ms, self.floor_ms), Sorted::default());
         for (number, arrivals) in
             std::mem::take(&mut self.reloaded).into_iter().enumerate().filter(|it| !it.1.is_empty())
         {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use convoy_core::{Fix, Segment, Slice};
-use fearless_simd::{Level, Simd, dispatch};
+use fearless_simd::{Simd, dispatch};
 
 use super::Shard;
 use super::fixes::Window;
@@ -149,7 +149,7 @@ impl Shard {
     }
 
     fn segments_of(&self, slice: Slice, judgement: Judgement) -> Segments {
-        dispatch!(Level::new(), simd => self.segments_with(simd, slice, judgement))
+        dispatch!(self.level, simd => self.segments_with(simd, slice, judgement))
     }
 
     #[inline(always)]

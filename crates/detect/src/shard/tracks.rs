@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use convoy_core::{Millis, Slice};
-use fearless_simd::{Level, dispatch};
 
 use super::fixes::{Fixes, Rule};
 use super::fleet::Slot;
@@ -121,7 +120,7 @@ impl Tracks {
             }
             let (page, later) = self.0[first + number..].split_first_mut().expect("it is a page");
             let page = Arc::make_mut(page);
-            rewrite(merge, page, own, later.first().map(|next| &**next));
+            merge.rewrite(page, own, later.first().map(|next| &**next));
             merged(merge, ((first + number) * PAGE_SLOTS) as Slot, page, own.0);
         }
     }
@@ -135,13 +134,4 @@ impl Tracks {
             }
         }
     }
-}
-
-fn rewrite(
-    merge: &mut Merge,
-    page: &mut Page,
-    arrivals: (&[Arrival], &[u32; PAGE_SLOTS + 1]),
-    next: Option<&Page>,
-) {
-    dispatch!(Level::new(), simd => merge.rewrite(simd, page, arrivals, next));
 }

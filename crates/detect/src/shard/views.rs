@@ -8,6 +8,7 @@ use convoy_core::{Fix, Slice, Vehicle};
 use super::Shard;
 use super::fixes::Window;
 use super::fleet::Slot;
+use super::page::PAGE_SLOTS;
 
 impl Shard {
     /// Whether it still has every fix that a question allows. Those of sealed slices must have been merged.
@@ -20,10 +21,13 @@ impl Shard {
         self.arrivals.contains_key(&slice)
     }
 
-    fn view_for(&self, slot: Slot, ask: &Ask) -> Vec<Fix> {
+    fn window_for(&self, ask: &Ask) -> Window {
         let (view_from_ms, seen_end_ms) = (ask.times_ms.start, self.settings().end_of(ask.slice));
-        let window = Window { view_from_ms, seen_end_ms, ..self.window() };
-        let mut view = self.fleet.fixes(slot, &self.rule).view(&window);
+        Window { view_from_ms, seen_end_ms, ..self.window() }
+    }
+
+    fn view_for(&self, slot: Slot, ask: &Ask) -> Vec<Fix> {
+        let mut view = self.fleet.fixes(slot, &self.rule).view(&self.window_for(ask));
         view.truncate(view.partition_point(|fix| fix.time_ms < ask.times_ms.end));
         view
     }
@@ -84,9 +88,21 @@ impl Shard {
 
     /// Has the vehicles in some slots counted.
     pub fn collect_counts(&self, slots: Range<usize>, collector: &mut Collector) {
+        let (window, until_ms) = (self.window_for(collector.ask()), collector.ask().times_ms.end);
+        let pages = self.fleet.tracks.pages();
         for slot in slots.start..slots.end.min(self.slots()) {
-            let vehicle = || Vehicle::from_utf8_lossy(self.fleet.records[slot].vehicle.as_bytes());
-            collector.count(&self.view_for(slot as Slot, collector.ask()), vehicle);
+            pages.get(slot / PAGE_SLOTS + 1).inspect(|next| next.prefetch_share(slot % PAGE_SLOTS));
+            let (fixes, vehicle) =
+                (self.fleet.fixes(slot as Slot, &self.rule), &self.fleet.records[slot].vehicle);
+            let [before, after] = fixes.around(&window, window.seen_end_ms.min(until_ms));
+            let nearest = match (before, after.filter(|fix| fix.time_ms < until_ms)) {
+                (Some(before), Some(after)) => &[before, after][..],
+                (Some(only), None) | (None, Some(only)) => &[only],
+                (None, None) => continue,
+            };
+            if !collector.count_if_aside(nearest, vehicle) {
+                collector.count(&self.view_for(slot as Slot, collector.ask()), || vehicle.clone());
+            }
         }
     }
 }

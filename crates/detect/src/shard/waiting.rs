@@ -76,7 +76,7 @@ impl Shard {
             return;
         }
         let (rule, floor_ms, window) = (self.rule, self.floor_ms, self.window());
-        let mut merge = Merge::new(&rule, floor_ms, window.instants.horizon_ms());
+        let mut merge = Merge::new(self.level, &rule, floor_ms, window.instants.horizon_ms());
         let mut sorted = Sorted::default();
         let open_offset_ms = (epoch.open_ms - floor_ms) as u32;
         let open_slice = (epoch.open - rule.settings.slice_of(floor_ms)).min(32) as u16;

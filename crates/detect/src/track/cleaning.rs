@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use convoy_core::{Fix, Settings};
 
-use super::{excess_m, is_leg, is_possible, off_line_m};
+use super::{excess_m, is_leg, is_plainly_smooth, is_possible, off_line_m, steps};
 
 /// The most fixes in an excursion.
 const EXCURSION_FIXES_MAX: usize = 10;
@@ -12,45 +12,65 @@ const EXCURSION_FIXES_MAX: usize = 10;
 /// Drops the excursions, then the spikes, and then the glitches, from fixes in time order.
 pub fn clean(settings: &Settings, view: &[Fix]) -> Vec<Fix> {
     let mut fixes = view.to_vec();
+    drop_wild(settings, &mut fixes);
+    fixes
+}
+
+/// The same in place. Nearly all of a rough track is smooth, so only its rough steps cost much.
+pub(crate) fn drop_wild(settings: &Settings, fixes: &mut Vec<Fix>) {
     // Inner ones go first, or a sound fix between one and the view's end would pass for another.
     for at_an_end in [false, true] {
-        let Some(is_rough) = rough_steps(settings, &fixes) else { return fixes };
-        fixes = without_excursions(settings, &fixes, &is_rough, at_an_end);
+        let rough = rough_steps(settings, fixes);
+        if rough.is_empty() {
+            return;
+        }
+        drop_excursions(settings, fixes, &rough, at_an_end);
     }
-    without_lone_fixes(settings, &fixes)
+    drop_lone_fixes(settings, fixes);
 }
 
-/// Whether the step to each fix is impossible, or has an excess at either end. `None` if none is.
-fn rough_steps(settings: &Settings, view: &[Fix]) -> Option<Vec<bool>> {
-    let excesses_m = excesses_m(settings, view);
-    let is_rough = |to: usize| {
-        (1..view.len()).contains(&to)
-            && (excesses_m[to].max(excesses_m[to + 1]) > 0.0
-                || !is_possible(settings, &view[to - 1], &view[to]))
-    };
-    Some(Vec::from_iter((0..=view.len()).map(is_rough))).filter(|it| it.contains(&true))
+/// In order, the fixes to which the step is impossible, or has an excess at either end.
+fn rough_steps(settings: &Settings, view: &[Fix]) -> Vec<usize> {
+    let mut rough = Vec::new();
+    if let [a, b, ..] = view {
+        rough.extend((!is_possible(settings, a, b)).then_some(1));
+    }
+    for (middle, three @ [a, b, c]) in (1..).zip(view.array_windows()) {
+        if is_plainly_smooth(settings, steps(a, b, c)) {
+            continue;
+        }
+        if excess_between_legs_m(settings, three) > 0.0 {
+            rough.extend([middle, middle + 1]);
+        } else if !is_possible(settings, b, c) {
+            rough.push(middle + 1);
+        }
+    }
+    rough.dedup();
+    rough
 }
 
-/// Shorter ones go first, or the sound fixes between two would pass for a third.
-fn without_excursions(
-    settings: &Settings,
-    view: &[Fix],
-    is_rough: &[bool],
-    at_an_end: bool,
-) -> Vec<Fix> {
-    let mut is_wild = vec![false; view.len() + 1];
-    for len in 1..=EXCURSION_FIXES_MAX.min(view.len() / 2) {
-        for (start, end) in (0..).zip(len..=view.len()) {
-            if (is_rough[start] || is_rough[end])
-                && at_an_end == (start == 0 || end == view.len())
+/// An excursion starts or ends with a rough step. Shorter ones go first, or the sound fixes between two
+/// would pass for a third.
+fn drop_excursions(settings: &Settings, fixes: &mut Vec<Fix>, rough: &[usize], at_an_end: bool) {
+    let (mut is_wild, mut starts) = (vec![false; fixes.len() + 1], Vec::new());
+    let is_rough = |to: usize| rough.binary_search(&to).is_ok();
+    for len in 1..=EXCURSION_FIXES_MAX.min(fixes.len() / 2) {
+        starts.clear();
+        starts.extend(rough.iter().filter_map(|end| end.checked_sub(len)));
+        starts.extend(rough.iter().filter(|start| **start + len <= fixes.len()));
+        starts.sort_unstable();
+        starts.dedup();
+        for (start, end) in starts.iter().map(|&start| (start, start + len)) {
+            if at_an_end == (start == 0 || end == fixes.len())
                 && !is_wild[start.saturating_sub(1)..=end].contains(&true)
-                && is_excursion(settings, view, start..end, is_rough[start] && is_rough[end])
+                && is_excursion(settings, fixes, start..end, is_rough(start) && is_rough(end))
             {
                 is_wild[start..end].fill(true);
             }
         }
     }
-    view.iter().zip(is_wild).filter(|(_, is_wild)| !is_wild).map(|(fix, _)| *fix).collect()
+    let mut is_wild = is_wild.into_iter();
+    fixes.retain(|_| is_wild.next() == Some(false));
 }
 
 /// Whether the track is smooth without some fixes, and each of them stands out from it.
@@ -100,25 +120,25 @@ fn is_excursion(
 }
 
 /// This also works where wild fixes come too often for the track around one to be smooth.
-fn without_lone_fixes(settings: &Settings, view: &[Fix]) -> Vec<Fix> {
+fn drop_lone_fixes(settings: &Settings, fixes: &mut Vec<Fix>) {
+    let view = std::mem::take(fixes);
     let impossible_in = |at: usize| at > 0 && !is_possible(settings, &view[at - 1], &view[at]);
     let is_spike = |at: usize| impossible_in(at) && (at + 1 == view.len() || impossible_in(at + 1));
-    let mut fixes = Vec::with_capacity(view.len());
+    fixes.reserve(view.len());
     fixes.extend((0..view.len()).filter(|&at| !is_spike(at)).map(|at| view[at]));
 
-    let excesses_m = excesses_m(settings, &fixes);
-    let mut around = excesses_m.windows(3);
-    fixes.retain(|_| around.next().is_some_and(|e| e[1] <= 0.0 || e[1] <= e[0] || e[1] <= e[2]));
-    fixes
-}
-
-/// Each fix's excess, or 0 unless it is between two legs, with a further 0 at either end.
-fn excesses_m(settings: &Settings, fixes: &[Fix]) -> Vec<f64> {
+    // Each fix's excess, with a further 0 at either end. Those up to 0 are all alike here.
     let mut excesses_m = vec![0.0; fixes.len() + 2];
-    for (excess, three) in excesses_m.iter_mut().skip(2).zip(fixes.windows(3)) {
-        if is_leg(settings, &three[0], &three[1]) && is_leg(settings, &three[1], &three[2]) {
-            *excess = excess_m(settings, &three[0], &three[1], &three[2]);
+    for (excess, three @ [a, b, c]) in excesses_m.iter_mut().skip(2).zip(fixes.array_windows()) {
+        if !is_plainly_smooth(settings, steps(a, b, c)) {
+            *excess = excess_between_legs_m(settings, three);
         }
     }
-    excesses_m
+    let mut around = excesses_m.windows(3);
+    fixes.retain(|_| around.next().is_some_and(|e| e[1] <= 0.0 || e[1] <= e[0] || e[1] <= e[2]));
+}
+
+/// The middle fix's excess, or 0 unless it is between two legs.
+fn excess_between_legs_m(settings: &Settings, [a, b, c]: &[Fix; 3]) -> f64 {
+    if is_leg(settings, a, b) && is_leg(settings, b, c) { excess_m(settings, a, b, c) } else { 0.0 }
 }

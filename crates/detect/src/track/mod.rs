@@ -14,6 +14,7 @@ use convoy_core::geo::METRES_PER_E7;
 use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice};
 
 pub use cleaning::clean;
+pub(crate) use cleaning::drop_wild;
 pub use outlook::Outlook;
 use picks::pick;
 pub(crate) use picks::{PICKS, RECKON_BASE_MS, base};
@@ -113,6 +114,9 @@ pub(crate) fn segment_at(
     instants: &Instants,
     fixes: &[Fix],
 ) -> Option<Segment> {
+    if fixes.array_windows().all(|[a, b]| is_leg(settings, a, b)) {
+        return segment_on(settings, &Unbroken(fixes), instants);
+    }
     let track = Cleaned { settings, fixes };
     let segment = segment_on(settings, &track, instants)?;
     // A view's first fix may be a spike, so a jump counts only from the end of a leg.
@@ -235,7 +239,60 @@ impl Legs for Cleaned<'_> {
     }
 }
 
+/// Fixes of which each makes a leg with the next.
+struct Unbroken<'a>(&'a [Fix]);
+
+impl Legs for Unbroken<'_> {
+    fn fix(&self, at: usize) -> Fix {
+        self.0[at]
+    }
+
+    fn has_leg(&self, at: usize) -> bool {
+        at + 1 < self.0.len()
+    }
+
+    fn passed(&self, instant_ms: Millis) -> usize {
+        self.0.partition_point(|fix| fix.time_ms <= instant_ms)
+    }
+
+    fn run(&self, _: usize) -> [usize; 2] {
+        [0, self.0.len() - 1]
+    }
+}
+
 #[inline(always)]
 fn seconds(span_ms: Millis) -> f64 {
     span_ms as f64 * 1e-3
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    /// The reference cleans with this shortcut too, so no comparison with that would show a fault in it.
+    #[test]
+    fn what_is_plainly_smooth_is_smooth_by_the_rule() {
+        let (settings, mut rng, mut plain) = (Settings::default(), StdRng::seed_from_u64(0), 0);
+        for _ in 0..200_000 {
+            let lat = *[0.0, 52.0, -84.0].choose(&mut rng).unwrap();
+            let mut fix =
+                Fix::new(0, Point::from_degrees(lat, *[0.0, 179.999].choose(&mut rng).unwrap()));
+            let velocity = [(); 2].map(|()| rng.random_range(-70.0..70.0));
+            let [a, b, c] = [(); 3].map(|()| {
+                let span_ms = 70_000_f64.powf(rng.random()) as Millis;
+                let way_m =
+                    velocity.map(|mps| mps * seconds(span_ms) + rng.random_range(-90.0..90.0));
+                fix = Fix::new(fix.time_ms + span_ms, fix.point.moved_m(way_m));
+                fix
+            });
+            if is_plainly_smooth(&settings, steps(&a, &b, &c)) {
+                assert!(is_possible(&settings, &a, &b) && is_leg(&settings, &b, &c));
+                assert!(excess_m(&settings, &a, &b, &c) <= 0.0, "{a:?} {b:?} {c:?}");
+                plain += 1;
+            }
+        }
+        assert!((20_000..180_000).contains(&plain), "{plain}");
+    }
 }

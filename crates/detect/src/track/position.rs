@@ -40,6 +40,16 @@ impl Spot {
     pub fn new(time_ms: i32, point: Point) -> Self {
         Self { time_ms: time_ms.into(), place: [point.lat_e7.into(), point.lon_e7.into()] }
     }
+
+    /// That which is a time, a latitude and a longitude on from this one. Each is below 2^52, and so becomes
+    /// a float by its bits alone, which is quicker on vectors than a conversion.
+    #[inline(always)]
+    pub fn plus(self, offsets: [u64; 3]) -> Self {
+        const BIAS: f64 = (1_u64 << 52) as f64;
+        let add = |to: f64, offset: u64| (to - BIAS) + f64::from_bits(BIAS.to_bits() | offset);
+        let place = [add(self.place[0], offsets[1]), add(self.place[1], offsets[2])];
+        Self { time_ms: add(self.time_ms, offsets[0]), place }
+    }
 }
 
 #[inline(always)]
