@@ -80,7 +80,9 @@ fn ingest(shards: &mut [Shard], second: &[Report], meter: &mut Meter) {
     for tick in 0..batches[0].len() {
         let batches = batches.iter().map(|batches| &batches[tick]);
         let entries = meter.map("0 pack", shards.iter().zip(batches), |(shard, (batch, at_ms))| {
-            (Bytes::from(shard.pack(batch.as_bytes()).0), *at_ms)
+            let mut entry = Vec::new();
+ shard.pack(batch.as_bytes(), &mut entry);
+ (Bytes::from(entry), *at_ms)
         });
         meter.weigh("entries", entries.iter().map(|entry| &entry.0));
         meter.map("0 judge", shards.iter_mut().zip(entries), |(shard, (entry, at_ms))| {

@@ -15,7 +15,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use convoy_core::{FixBatch, Millis, Settings, Verdict, rest};
 use convoy_detect::{PackedFixes, Segments, Shard, shard_of};
 use convoy_traffic::{Preset, Report, TrafficOptions, World};
@@ -96,8 +95,9 @@ struct Copies {
 
 impl Copies {
     fn ingest(&mut self, batch: &FixBatch, received_ms: Millis, meter: &mut Meter) {
-        let entry = meter.time("pack", || Bytes::from(self.leader.pack(batch.as_bytes()).0));
-        let fixes = PackedFixes::open(&entry, received_ms);
+        let mut entry = Vec::new();
+        meter.time("pack", || self.leader.pack(batch.as_bytes(), &mut entry));
+        let fixes = PackedFixes::open(&entry.into(), received_ms);
         let verdicts = meter.time("judge and append", || self.leader.judge_packed(&fixes));
         meter.hash.update(&[verdicts.iter().filter(|it| **it != Verdict::Saved).count() as u8]);
         for copy in [&mut self.source, &mut self.follower] {

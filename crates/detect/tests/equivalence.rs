@@ -332,6 +332,13 @@ fn varied_batch(rows: &[Row], rng: &mut StdRng) -> FixBatch {
     batch
 }
 
+/// An entry, and the rows that stay named in it.
+fn pack(shard: &Shard, batch: &FixBatch) -> (Vec<u8>, Vec<usize>) {
+    let mut entry = Vec::new();
+    let named = shard.pack(batch.as_bytes(), &mut entry);
+    (entry, named)
+}
+
 fn keep(saved: &mut Vec<Row>) -> impl FnMut(&[u8], &Fix, Millis) {
     |name, fix, at_ms| saved.push((str::from_utf8(name).unwrap().into(), *fix, at_ms))
 }
@@ -372,7 +379,7 @@ fn entries_packed_earlier_give_the_same_with_and_without_verdicts() {
                         keep(&mut saved)(name, fix, at_ms);
                     }
                 });
-                let (entry, named) = seen.pack(batch.as_bytes());
+                let (entry, named) = pack(&seen, &batch);
                 let fixes = PackedFixes::open(&entry.into(), at_ms);
                 let given = (!rng.random_bool(0.05)).then(|| leader.judge_packed(&fixes));
                 match given {
@@ -417,7 +424,7 @@ fn repeats_and_conflicts_are_known_among_any_number_of_fixes_that_are_not_stored
         for time_ms in (950_000..950_200).rev() {
             batch.push(b"van", &Fix::new(time_ms, Point { lat_e7, lon_e7: 1 })).unwrap();
         }
-        let fixes = PackedFixes::open(&shard.pack(batch.as_bytes()).0.into(), at_ms);
+        let fixes = PackedFixes::open(&pack(&shard, &batch).0.into(), at_ms);
         assert_eq!(shard.judge_packed(&fixes), [verdict; 200]);
     }
     let saved = rows_of(shard.take_unfiled());
@@ -432,7 +439,7 @@ fn an_entry_whose_slot_has_gone_to_another_vehicle_saves_nothing() {
     run.ingest(settings.closed_at(1_000_000), &[row("first", 1_000_000)]);
     let mut batch = FixBatch::default();
     batch.push(b"first", &Fix::new(2_000_001, point)).unwrap();
-    let (entry, named) = run.local.shards().next().unwrap().pack(batch.as_bytes());
+    let (entry, named) = pack(run.local.shards().next().unwrap(), &batch);
     assert!(named.is_empty());
     run.catch_up(settings.closed_at(2_000_000), true);
     run.ingest(settings.closed_at(2_000_000), &[row("second", 2_000_000)]);

@@ -173,8 +173,8 @@ impl Packer {
 
 impl Shard {
     /// Packs the bytes of a [`FixBatch`] for an entry that follows all that this replica has
-    /// applied. It also says which rows stay named, for [`PackedFixes::reorder`].
-    pub fn pack(&self, batch: &[u8]) -> (Vec<u8>, Vec<usize>) {
+    /// applied, at the end of `entry`. It says which rows stay named, for [`PackedFixes::reorder`].
+    pub fn pack(&self, batch: &[u8], entry: &mut Vec<u8>) -> Vec<usize> {
         let kept_from_ms = self.repeats_from_ms() + self.seals_max() * self.settings().slice_ms;
         let is_stable = !self.is_renumbered_since(self.sealed);
         let is_kept = |&slot: &Slot| {
@@ -208,7 +208,10 @@ impl Shard {
         }
         let header = Header { sealed: self.sealed, len: packer.len, bytes: packer.bytes.len() };
         let header = postcard::to_stdvec(&header).expect("a header is plain data");
-        ([&header, &packer.bytes, named.as_bytes()].concat(), named_rows)
+        let parts = [&header, &packer.bytes, named.as_bytes()];
+        entry.reserve_exact(parts.iter().map(|part| part.len()).sum());
+        parts.iter().for_each(|part| entry.extend_from_slice(part));
+        named_rows
     }
 
     /// Whether a release may have changed the slots since a slice was the latest sealed.

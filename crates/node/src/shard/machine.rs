@@ -12,8 +12,8 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -97,6 +97,7 @@ pub struct ShardMachine {
     proposers: Arc<()>,
     checkpoint_turn: Arc<tokio::sync::Mutex<()>>,
     state: Arc<RwLock<State>>,
+    studies: Arc<Studies>,
     /// Whether it has been given a checkpoint or an entry.
     has_begun: AtomicBool,
     pub progress: watch::Sender<Progress>,
@@ -105,6 +106,24 @@ pub struct ShardMachine {
     /// The bound of the latest erasure in the log, as history has told it.
     erased_before_ms: Mutex<Option<Millis>>,
     pub sleepers_room: Arc<Room>,
+}
+
+/// The holds on the state of the long readers that are at work. Once an entry waits for one of those, the lock
+/// lets no other reader in. So a leader packs under theirs.
+#[derive(Default)]
+struct Studies(Mutex<Vec<Weak<OwnedRwLockReadGuard<State>>>>);
+
+impl Studies {
+    fn share(&self, hold: OwnedRwLockReadGuard<State>) -> Arc<OwnedRwLockReadGuard<State>> {
+        let (hold, mut all) = (Arc::new(hold), self.0.lock());
+        all.retain(|it| it.strong_count() > 0);
+        all.push(Arc::downgrade(&hold));
+        hold
+    }
+
+    fn borrow(&self) -> Option<Arc<OwnedRwLockReadGuard<State>>> {
+        self.0.lock().iter().find_map(Weak::upgrade)
+    }
 }
 
 impl State {
@@ -264,6 +283,7 @@ impl ShardMachine {
             urgent: node.env.urgent.clone(),
             settling: Mutex::default(),
             proposers: Arc::default(),
+            studies: Arc::default(),
             checkpoint_turn: node.checkpoint_turn.clone(),
             progress: watch::Sender::new(state.progress()),
             stamp_ms: AtomicI64::new(0),
@@ -321,7 +341,7 @@ impl ShardMachine {
             let is_loaded = |state: &State| state.unloaded.is_empty();
             let published = self.progress.clone();
             let publish = move |state: &State| state.publish(&published);
-            study(self.compute.clone(), self.state.clone(), is_loaded, publish).await;
+            self.study_once(is_loaded, publish).await;
         }
     }
 
@@ -331,12 +351,34 @@ impl ShardMachine {
         &self,
         work: impl FnOnce(&State) -> T + Send + 'static,
     ) -> T {
-        study(self.compute.clone(), self.state.clone(), State::has_views, work).await
+        self.study_once(State::has_views, work).await
     }
 
-    /// [`Shard::pack`], unless that would mean waiting for the state.
-    pub(super) fn pack(&self, batch: &[u8]) -> Option<(Vec<u8>, Vec<usize>)> {
-        Some(self.state.try_read().ok()?.shard.pack(batch))
+    /// Prepares the views first, unless the state `suffices` as it is.
+    async fn study_once<T: Send + 'static>(
+        &self,
+        suffices: fn(&State) -> bool,
+        work: impl FnOnce(&State) -> T + Send + 'static,
+    ) -> T {
+        let (turn, studies) = (self.compute.turn().await, self.studies.clone());
+        if let Some(whole) = Some(self.state.clone().read_owned().await).filter(|it| suffices(it)) {
+            let whole = studies.share(whole);
+            return turn.run(move || work(&whole)).await;
+        }
+        let mut state = self.state.clone().write_owned().await;
+        let prepare_first = move || {
+            state.prepare_views();
+            work(&studies.share(state.downgrade()))
+        };
+        turn.run(prepare_first).await
+    }
+
+    /// [`Shard::pack`], unless the state is being changed.
+    pub(super) fn pack(&self, batch: &[u8], entry: &mut Vec<u8>) -> Option<Vec<usize>> {
+        match self.state.try_read() {
+            Ok(state) => Some(state.shard.pack(batch, entry)),
+            Err(_) => Some(self.studies.borrow()?.shard.pack(batch, entry)),
+        }
     }
 
     /// Entries of fixes are answered with their verdicts while this is held.
@@ -449,24 +491,6 @@ impl ShardMachine {
         };
         Some(write_in_turn.boxed())
     }
-}
-
-async fn study<T: Send + 'static>(
-    compute: Compute,
-    state: Arc<RwLock<State>>,
-    suffices: fn(&State) -> bool,
-    work: impl FnOnce(&State) -> T + Send + 'static,
-) -> T {
-    let turn = compute.turn().await;
-    if let Some(whole) = Some(state.clone().read_owned().await).filter(|it| suffices(it)) {
-        return turn.run(move || work(&whole)).await;
-    }
-    let mut state = state.write_owned().await;
-    let prepare_first = move || {
-        state.prepare_views();
-        work(&state.downgrade())
-    };
-    turn.run(prepare_first).await
 }
 
 #[async_trait]
@@ -603,6 +627,7 @@ mod tests {
             urgent: compute,
             settling: Mutex::default(),
             proposers: Arc::default(),
+            studies: Arc::default(),
             checkpoint_turn: Arc::default(),
             progress: watch::Sender::new(state.progress()),
             state: Arc::new(RwLock::new(state)),
@@ -619,6 +644,22 @@ mod tests {
         assert!(!machine.keep_late(header(None), &[]).await);
         assert_eq!(machine.glance(|state| state.archive.span()).await, None);
         assert!(machine.keep_late(header(Some(5)), &[]).await);
+    }
+
+    #[tokio::test]
+    async fn a_leader_packs_while_an_entry_waits_for_a_study() {
+        let (machine, (go, wait)) = (machine(), std::sync::mpsc::channel());
+        let (begin, begun) = tokio::sync::oneshot::channel();
+        let study = machine.study(move |_| begin.send(()).map(|()| wait.recv()));
+        let pack = async {
+            begun.await.unwrap();
+            let mut seal = Box::pin(machine.change(0, |state| state.shard.seal(5)));
+            assert!(futures::poll!(&mut seal).is_pending());
+            assert!(machine.pack(&[], &mut Vec::new()).is_some());
+            go.send(()).unwrap();
+            seal.await;
+        };
+        tokio::join!(study, pack).0.unwrap().unwrap();
     }
 
     #[tokio::test]

@@ -34,7 +34,7 @@ pub use self::machine::{ShardMachine, State};
 use crate::Env;
 use crate::base::BaseNode;
 use crate::chunks::Proposer;
-use crate::codec::{Verdicts, decode, entry, split_entry};
+use crate::codec::{Verdicts, decode, encode, entry, split_entry};
 use crate::history::HistoryNode;
 use crate::rpc::{Call, Fault, Result};
 
@@ -148,12 +148,12 @@ impl ShardCopy {
     /// It waits for nothing before the entry is in the log, so entries keep the order of the calls.
     pub async fn propose_fixes(&self, received_ms: Millis, batch: &[u8]) -> Result<Vec<Verdict>> {
         let _awaiting = self.machine.await_verdicts();
-        let Some((packed, named_rows)) = self.machine.pack(batch) else {
+        let mut packed = encode(&Command::PackedFixes { received_ms });
+        let Some(named_rows) = self.machine.pack(batch, &mut packed) else {
             let named = entry(&Command::Fixes { received_ms }, batch);
             return Ok(decode::<Verdicts>(&self.replica.propose_bulk(named).await?).0);
         };
-        let packed = entry(&Command::PackedFixes { received_ms }, &packed);
-        let Verdicts(verdicts) = decode(&self.replica.propose_bulk(packed).await?);
+        let Verdicts(verdicts) = decode(&self.replica.propose_bulk(packed.into()).await?);
         Ok(PackedFixes::reorder(verdicts, &named_rows))
     }
 }
