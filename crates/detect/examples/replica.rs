@@ -81,8 +81,8 @@ fn ingest(shards: &mut [Shard], second: &[Report], meter: &mut Meter) {
         let batches = batches.iter().map(|batches| &batches[tick]);
         let entries = meter.map("0 pack", shards.iter().zip(batches), |(shard, (batch, at_ms))| {
             let mut entry = Vec::new();
- shard.pack(batch.as_bytes(), &mut entry);
- (Bytes::from(entry), *at_ms)
+            shard.pack(batch.as_bytes(), &mut entry);
+            (Bytes::from(entry), *at_ms)
         });
         meter.weigh("entries", entries.iter().map(|entry| &entry.0));
         meter.map("0 judge", shards.iter_mut().zip(entries), |(shard, (entry, at_ms))| {

@@ -11,13 +11,14 @@
 //! | `WILD=0.001` | throws that share of the fixes between 100 m and 100 km off |
 //! | `MOTION=1` | gives each fix a speed and a heading |
 //! | `LONG_IDS=1` | pads each ID to the length of a UUID |
+//! | `OUTAGE=0.4` | has that share of the fleet send 40 s of fixes within 8 s, and times 20 s from then |
 //! | `FAILOVER=1` | has the leader and the follower change places at each close |
 
 use std::collections::BTreeMap;
 
 use convoy_core::{FixBatch, Millis, Settings, Verdict, rest};
 use convoy_detect::{PackedFixes, Segments, Shard, shard_of};
-use convoy_traffic::{Preset, Report, TrafficOptions, World};
+use convoy_traffic::{Outage, Preset, Report, TrafficOptions, World};
 use rand::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::Xxh3;
@@ -29,7 +30,6 @@ const SHARDS: usize = 6;
 const WAVES: usize = 16;
 const START_MS: Millis = 1_780_300_800_000;
 const WARM_UP_MS: Millis = 170_000;
-const TIMED_MS: Millis = 60_000;
 
 #[derive(Default)]
 struct Meter {
@@ -151,7 +151,14 @@ fn main() {
         seed,
         ..TrafficOptions::default()
     };
-    let (settings, end_ms) = (Settings::default(), START_MS + WARM_UP_MS + TIMED_MS);
+    let (settings, timed_from_ms, share) =
+        (Settings::default(), START_MS + WARM_UP_MS, variable("OUTAGE"));
+    let outage = (share > 0.0).then(|| Outage {
+        span_ms: timed_from_ms - 40_000..timed_from_ms,
+        share,
+        drain_ms: 8_000,
+    });
+    let end_ms = timed_from_ms + if outage.is_some() { 20_000 } else { 60_000 };
     let stream = World::new(&options).expect("the options are valid").stream(START_MS..end_ms);
     let mut shards = Vec::from_iter((0..SHARDS).map(|number| {
         let copy = || Shard::new(settings, number, SHARDS, settings.closed_at(START_MS) + 1);
@@ -159,8 +166,8 @@ fn main() {
     }));
     let (mut meter, mut random) = (Meter::default(), StdRng::seed_from_u64(seed));
     let (mut points, mut bytes) = (0, Vec::new());
-    for (now_ms, second) in (START_MS..end_ms).step_by(1_000).zip(stream) {
-        meter.is_on = now_ms >= START_MS + WARM_UP_MS;
+    for (now_ms, second) in (START_MS..end_ms).step_by(1_000).zip(stream.with_outage(outage)) {
+        meter.is_on = now_ms >= timed_from_ms;
         for (wave, batches) in (0..).zip(waves_of(&second, &mut random)) {
             for (copies, batch) in shards.iter_mut().zip(&batches) {
                 copies.ingest(batch, now_ms + wave * 1_000 / WAVES as Millis, &mut meter);

@@ -317,8 +317,8 @@ impl Run {
             // A leader that is about to be deposed packs what never enters the log.
             let deposed = self.rng.random_range(0..COPIES);
             self.copies[deposed].shard(number).pack(batch.as_bytes(), &mut Vec::new());
- let mut entry = Vec::new();
- let named = self.copies[self.leader].shard(number).pack(batch.as_bytes(), &mut entry);
+            let mut entry = Vec::new();
+            let named = self.copies[self.leader].shard(number).pack(batch.as_bytes(), &mut entry);
             let fixes = PackedFixes::open(&entry.into(), received_ms);
             if self.rng.random_bool(0.05) {
                 self.leader = self.rng.random_range(0..COPIES);

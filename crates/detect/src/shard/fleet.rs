@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::hash::{BuildHasher, Hasher};
 
-use convoy_core::prefetch::{load_together, prefetch};
+use convoy_core::prefetch::{load_together, prefetch_far};
 use convoy_core::{Millis, Vehicle};
 use foldhash::quality::RandomState;
 
@@ -164,8 +164,8 @@ impl Fleet {
         for &slot in guesses[..len].iter().flatten() {
             // A record may lie across two lines.
             let record = self.records.as_ptr().wrapping_add(slot as usize);
-            prefetch(record);
-            prefetch(record.wrapping_byte_add(size_of::<Record>() - 1));
+            prefetch_far(record);
+            prefetch_far(record.wrapping_byte_add(size_of::<Record>() - 1));
             heads.inspect(|heads| heads.prefetch(slot));
         }
         guesses

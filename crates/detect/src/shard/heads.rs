@@ -4,7 +4,7 @@
 //! out of order within a second of another, needs the track and the inbox. Heads are no part of the state.
 
 use convoy_core::Millis;
-use convoy_core::prefetch::prefetch;
+use convoy_core::prefetch::prefetch_far;
 
 use super::Shard;
 use super::fleet::Slot;
@@ -42,7 +42,7 @@ impl Head {
     }
 }
 
-/// Its methods take only times that are told from a repeat.
+/// Its answers hold only for times that are told from a repeat.
 #[derive(Clone)]
 pub struct Heads {
     /// Times count from here.
@@ -69,7 +69,7 @@ impl Heads {
 
     #[inline(always)]
     pub fn prefetch(&self, slot: Slot) {
-        prefetch(self.heads.as_ptr().wrapping_add(slot as usize));
+        prefetch_far(self.heads.as_ptr().wrapping_add(slot as usize));
     }
 
     #[inline(always)]

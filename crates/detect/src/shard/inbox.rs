@@ -235,6 +235,13 @@ impl Inbox {
         if at < bucket.sealed { &self.sealed_epoch } else { open }
     }
 
+    /// Starts to load a slot's row with the number `last`.
+    #[inline(always)]
+    pub fn prefetch(&self, slot: Slot, last: u32) {
+        let bucket = &self.buckets[slot as usize / BUCKET_SLOTS];
+        bucket.rows.get(last.wrapping_sub(bucket.first) as usize).inspect(|row| prefetch(*row));
+    }
+
     /// The first position that waits for a slot and a time, by the links from its row with the number `last`.
     /// A stale link leads to another vehicle's row, or to none.
     pub fn find(

@@ -11,8 +11,10 @@ use super::fleet::{RUN, Slot};
 use super::heads::Heads;
 use super::history::KEYS_MAX;
 use super::inbox::{Epoch, TooLong};
+use super::packed::Block;
 use super::tracks::BUCKET_SLOTS;
 use super::{PackedFixes, Shard};
+use crate::blocks::BLOCK_LEN;
 
 /// Appending so many fixes takes about as long as judging one.
 const APPENDS_A_FIX: usize = 4;
@@ -97,6 +99,7 @@ impl Shard {
         let mut verdicts = Vec::with_capacity(fixes.len_max());
         while let Some(block) = blocks.next() {
             block.slots().for_each(|slot| heads.prefetch(slot));
+            self.prefetch_doubts(&heads, block);
             for (row, slot) in block.slots().enumerate() {
                 verdicts.push(self.judge(&intake, &mut heads, slot, &block.fix(row)));
             }
@@ -211,6 +214,22 @@ impl Shard {
         }
     }
 
+    /// Starts to load what the fixes will be compared with whose times may not be new. After an outage they
+    /// are many, and each search alone would wait for memory three times.
+    #[inline(always)]
+    fn prefetch_doubts(&self, heads: &Heads, block: &Block) {
+        let (mut doubtful, mut count) = ([0; BLOCK_LEN], 0);
+        for (row, slot) in block.slots().enumerate() {
+            doubtful[count % BLOCK_LEN] = slot;
+            count += usize::from(heads.may_have(slot, block.bare_fix(row).time_ms));
+        }
+        for &slot in &doubtful[..count] {
+            self.fleet.tracks.prefetch_place(slot);
+            self.inbox.prefetch(slot, heads.last_row(slot));
+        }
+        doubtful[..count].iter().for_each(|&slot| self.fleet.prefetch_fixes(slot));
+    }
+
     /// Puts a fix in the inbox if it is to be saved.
     #[inline(always)]
     fn judge(&mut self, intake: &Intake, heads: &mut Heads, slot: Slot, fix: &Fix) -> Verdict {
@@ -261,7 +280,6 @@ impl Shard {
         (slot, last_row): (Slot, u32),
         time_ms: Millis,
     ) -> Option<Point> {
-        self.fleet.tracks.prefetch_place(slot);
         let waiting =
             self.inbox.find(&intake.epoch, (slot, last_row), time_ms).unwrap_or_else(|TooLong| {
                 let bucket = slot as usize / BUCKET_SLOTS;

@@ -115,7 +115,7 @@ impl Block<'_> {
 
     /// A row's time and position.
     #[inline(always)]
-    fn bare_fix(&self, row: usize) -> Fix {
+    pub fn bare_fix(&self, row: usize) -> Fix {
         let [_, after_ms, lat_e7, lon_e7, ..] = &self.columns;
         let point = Point { lat_e7: lat_e7[row], lon_e7: lon_e7[row] };
         Fix::new(self.from_ms + Millis::from(after_ms[row]), point)

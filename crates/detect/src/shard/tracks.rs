@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use convoy_core::prefetch::{prefetch, prefetch_far};
 use convoy_core::{Millis, Slice};
 
 use super::fixes::{Fixes, Rule};
@@ -36,7 +37,9 @@ impl Sorted {
             self.arrivals.resize(arrivals.len() + arrivals.len() / 8, Arrival::default());
         }
         let (ends, sorted, mut total) = (&mut self.bounds[1..], &mut self.arrivals[..], 0);
-        for arrival in arrivals.clone() {
+        for (arrival, target) in arrivals.clone().zip(&*sorted) {
+            // The last bucket's pages have pushed it out of the cache, and it is about to be written at random.
+            prefetch_far(target);
             ends[usize::from(arrival.place)] += 1;
         }
         for count in &mut *ends {
@@ -84,8 +87,8 @@ impl Tracks {
     #[inline(always)]
     pub fn prefetch_place(&self, slot: Slot) {
         let page = &self.0[slot as usize / PAGE_SLOTS];
-        convoy_core::prefetch::prefetch(&raw const page.words);
-        convoy_core::prefetch::prefetch(&raw const page.tracks[slot as usize % PAGE_SLOTS]);
+        prefetch(&raw const page.words);
+        prefetch(&raw const page.tracks[slot as usize % PAGE_SLOTS]);
     }
 
     #[inline(always)]
