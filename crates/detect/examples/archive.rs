@@ -8,7 +8,7 @@
 use std::hint::black_box;
 
 use convoy_core::{Fix, FixBatch, Millis, Point, Settings, vehicle_hash};
-use convoy_detect::{Backlog, PackedFixes, Shard};
+use convoy_detect::{PackedFixes, Shard};
 use convoy_formats::archive::{PackedEncoder, decode_tracks, recode};
 use convoy_traffic::{Report, TrafficOptions, World};
 
@@ -50,11 +50,10 @@ fn filled_shard(options: &TrafficOptions) -> Shard {
         (Settings::default(), std::env::var("FEED").is_ok_and(|it| it == "rich"));
     let end_ms = START_MS + SECONDS * 1_000;
     let mut shard = Shard::new(settings, 0, 1, settings.closed_at(START_MS) + 1);
-    let mut backlog = Backlog::default();
     let seconds = World::new(options).expect("the options are valid").stream(START_MS..end_ms);
     for (now_ms, second) in (START_MS..end_ms).step_by(1_000).zip(seconds) {
         if settings.closed_at(now_ms) > shard.sealed() || (now_ms - START_MS) % 10_000 == 0 {
-            shard.ingest_backlog(&mut backlog, |_, _, _| {});
+            shard.merge();
             shard.seal(settings.closed_at(now_ms));
         }
         if now_ms == end_ms - 60_000 {
@@ -67,10 +66,13 @@ fn filled_shard(options: &TrafficOptions) -> Shard {
                 let (id, fix) = if is_rich { enriched(report) } else { plain() };
                 batch.push(id.as_bytes(), &fix).expect("the generator's fixes are valid");
             }
-            backlog.push(PackedFixes::named(batch.as_bytes().to_vec().into(), now_ms + 62 * wave));
+            shard.take_packed(&PackedFixes::named(
+                batch.as_bytes().to_vec().into(),
+                now_ms + 62 * wave,
+            ));
         }
     }
-    shard.ingest_backlog(&mut backlog, |_, _, _| {});
+    shard.merge();
     shard
 }
 

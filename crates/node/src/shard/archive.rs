@@ -211,7 +211,7 @@ impl Archive {
 #[cfg(test)]
 mod tests {
     use convoy_core::{Fix, FixBatch, Point, Settings};
-    use convoy_detect::{Backlog, PackedFixes};
+    use convoy_detect::PackedFixes;
     use convoy_formats::archive;
 
     use super::*;
@@ -238,10 +238,15 @@ mod tests {
         let fix = Fix::new(received_ms, Point::from_degrees(50.0, 8.0));
         let file_at = |edition| {
             let (mut archive, mut shard) = (Archive::default(), Shard::new(settings, 0, 1, 100));
-            let (mut batch, mut backlog) = (FixBatch::default(), Backlog::default());
+            let mut batch = FixBatch::default();
             batch.push(b"truck", &fix).unwrap();
-            backlog.push(PackedFixes::named(batch.as_bytes().to_vec().into(), received_ms));
-            shard.ingest_backlog(&mut backlog, |_, _, at_ms| archive.note_saved(at_ms));
+            shard.take_packed(&PackedFixes::named(batch.as_bytes().to_vec().into(), received_ms));
+            shard.merge();
+            shard
+                .take_merged_span()
+                .into_iter()
+                .flatten()
+                .for_each(|at_ms| archive.note_saved(at_ms));
             shard.set_edition(edition);
             archive.cut(&mut shard)().remove(0).1
         };
