@@ -1,6 +1,6 @@
 # N572: two MQTT bridges page twice for one SOS
 
-State: fixed, but for what [cannot be told apart](../../docs/guarantees.md#what-cannot-be-told-apart). See [repeated-alarms](../repeated-alarms.md#two-bridges-on-one-topic). Found by an independent tester (a model). In one run of the same steps, 0.6.1 paged once in each case.
+State: fixed, but for [N672](N672-two-bridges-count-from-different-times.md) and what [cannot be told apart](../../docs/guarantees.md#what-cannot-be-told-apart). See [repeated-alarms](../repeated-alarms.md#two-bridges-on-one-topic). Found by an independent tester (a model). In one run of the same steps, 0.6.1 paged once in each case.
 
 **Steps.** Run two bridges with different client IDs on one topic, as [the manual](../../docs/feeds.md#mqtt) advises, and a webhook.
 

@@ -3,6 +3,8 @@
 //! Each is kept as a row of its own, with the time that its tracker gave, and its position if that is
 //! valid. Senders that read rows themselves pass such an alarm on, so its fate is decided only here.
 
+use std::collections::HashMap;
+
 use convoy_core::{Alarms, Fix, FixBatch, Millis, Verdict};
 use convoy_formats::Stranded;
 use convoy_formats::body::Parsed;
@@ -69,11 +71,19 @@ impl Rescue {
         let stranded = stranded(parsed, verdicts);
         let has_timeless = stranded.iter().any(|it| matches!(it.2, Ok(Fix { time_ms: 0, .. })));
         let arrival = if has_timeless { Arrival::now(service).await.ok() } else { None };
+        let mut presses = HashMap::<_, Millis>::new();
+        // Under one time, a vehicle's presses would be taken for copies. So each comes a millisecond later.
+        let mut date = |vehicle, alarms: Alarms| {
+            let (arrival_ms, earlier) = (arrival?.time_ms, presses.entry(vehicle).or_default());
+            let time_ms = arrival_ms + *earlier;
+            *earlier += Millis::from(alarms.has_press());
+            Some(time_ms)
+        };
         for (row, vehicle, sent) in stranded {
             let (alarms, mut fate) = (sent.map_or_else(|it| it, |it| it.alarms), Fate::Lost);
             if let (Some(vehicle), Ok(sent)) = (vehicle, sent) {
                 let own_ms = (sent.time_ms != 0).then_some(sent.time_ms);
-                if let Some(time_ms) = own_ms.or(arrival.map(|it| it.time_ms)) {
+                if let Some(time_ms) = own_ms.or_else(|| date(vehicle, alarms)) {
                     let fix = Fix { time_ms, ..sent };
                     batch.push_any(vehicle, &fix).expect("its vehicle has been checked");
                     asked.push(all.len());

@@ -157,3 +157,13 @@ async fn the_tries_of_one_request_give_its_alarm_one_id_and_a_backlog_marks_it_o
     assert!(send("", &[(0, "sos"), (10, ""), (600, "")]).await.is_old());
     assert!(!send("", &[(-10, ""), (0, "sos"), (600, "")]).await.is_old());
 }
+
+/// N671. A bridge sends its backlog so.
+#[tokio::test]
+async fn presses_without_a_time_in_one_request_are_not_copies_of_each_other() {
+    let node = Node::open().await;
+    let rows = ["sos|@1", "sos|@2", "sos"].map(|it| json!({ "vehicle": "a", "alarm": it }));
+    json(node.post("/v1/positions", "application/json", json!(rows).to_string()), 200).await;
+    let times = Vec::from_iter(node.fake.script.lock().kept_alarms.iter().map(|it| it.1.time_ms));
+    assert_eq!(times, [0, 1, 2].map(|later_ms| times[0] + later_ms));
+}

@@ -1,0 +1,12 @@
+# N671: presses without a time counted once if they came in one request
+
+State: fixed. Found by an independent tester (a model), with Mosquitto. 0.6.1 was not tried.
+
+**Steps.** Stop a lone bridge, or cut its link. Publish an SOS without a time twice, and let the bridge return. It paged once.
+So did one request with the rows `sos|@1` and `sos|@2`.
+
+**Cause.** Each row without a time got the request's arrival. The rows were then the same, and were taken for copies whatever their delivery IDs.
+The bridge's tests count IDs at a fake cluster, and so could not see it.
+
+**Fix.** Each further press of a vehicle in a request is dated a millisecond later (`api/src/ingest/alarms.rs`).
+Two requests can still give one vehicle's presses at one place the same millisecond, and then page once.
