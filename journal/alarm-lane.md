@@ -29,16 +29,56 @@ Only an alert's end waits for its earlier messages. A press does not wait for an
 change places. Each has its own time.
 
 Among the owed messages, presses go first, and then those that have failed least. So a new SOS is not queued behind thousands of refused ends.
-An endpoint gets ten retries a second at most. At 4,000 owed messages, or 250 for a tenant, the cursor stops and the rest wait in the ledger.
+An endpoint gets ten retries a second at most.
 
 The message is chosen only once a permit has come, and a new press takes over the permit of the lane's own last attempt. Without that, it could wait for a
-retry of its own lane and then for the other lane's next message, which is two attempts. The price is that a steady flood of presses
-starves the endpoint's other messages.
+retry of its own lane and then for the other lane's next message, which is two attempts.
 
 Tenants' lanes have no filter and no memory. One task reads the ledger and deals it out, so 20,000 idle lanes cost no reads.
 
 Two filters give way to an SOS. A press passes `min_priority`, since an unwatched truck's has few points. One whose place is unknown passes
 `zones`, since it may be in any.
+
+## Floods
+
+At first there was one cursor, which stopped at 4,000 owed messages. An SOS beyond that was not even read, and a flood of presses starved the
+other lane ([N491](bugs/N491-sos-waits-behind-other-alarms.md)).
+
+| option (only the last was built) | why not, or why |
+|---|---|
+| A second cursor for alerts that have an SOS | One token's SOS fill that one too. An alert that gains an SOS would also change cursors, with its memory. |
+| Judge everything at once, and keep only the numbers of what is owed | A receiver that is slower than the rates fills any bound in minutes. |
+| Send the newest first | No bound while a flood lasts, and it reverses an alert's presses. |
+| **A head that never waits, and a cursor for each queue that is full** | Chosen. The state grows with the flooding tokens, and not with the flood. |
+
+A *queue* is one token's `sos`, or its other presses. A new press can be judged without the memory, so any cursor may take it. States, changes and ends need the
+memory, so one last cursor takes them in order, and passes no press that is still unread. That alone keeps an end behind its starts, and the messages the same at any lag.
+
+The queue that was served longest ago goes next. After 32 turns without running dry it no longer keeps the permit, so the other lane gets every second attempt.
+Yielding after every press would be simpler, but ten presses at once would then wait for nine attempts of a lane that may take 15 s for each.
+
+A cursor now reads again only when half its room is free. It used to read a page of 1,000 for each message that left.
+
+**Whose press it is.** A stored row has no bit left for its token. So the gateway tells the coordinator, while it stores the row, and the entry keeps 32 bits of the token's hash.
+The bell's own ring would be too late: in a flood, another ring has the row read first. Presses whose word is lost, as in a failover, share their tenant's queue.
+
+One run each, on three cores of a busy machine. The new build had few optimizations, and the old one was a release build.
+
+| test | before | with queues |
+|---|---|---|
+| an SOS behind 20,000 `jamming` | not told within 2 s | told |
+| 20 SOS during another token's 10,000, on three nodes, with a receiver that takes 30 ms | not told within 2 s of the last | 0.06 s at the median, and 0.24 s at most |
+| `lane/tests/floods.rs`: the longest wait of a quiet token's press, in simulated time | 58 s, with the head taking nothing early | one attempt of 30 ms |
+
+I first ranked `sos` above other presses, and only then by turn. The test with failovers found that a successor, which does not yet know a flood for one,
+let another token's `general` wait 0.4 s. The turn now ranks first.
+
+**What is left.**
+
+- A token's own flood delays its own next SOS. A tenant's tokens count as one, as they do for rates, and so do all senders in a cluster without tokens. A queue for each alert's first press would spare it stuck buttons, but lets the second press overtake the first.
+- An SOS that is released by a mute's end, or by finding its place, goes by the last cursor, and so waits in a flood.
+- States and ends are not parted by token.
+- Choosing a message walks all that are owed, so a full outbox costs time for each. That was not measured.
 
 ## The upgrade
 

@@ -1,6 +1,6 @@
 # N491: at a webhook, an SOS waits behind a flood of other alarms
 
-State: open. No fix has been built.
+State: fixed. See [alarm-lane](../alarm-lane.md#floods).
 
 **Found by** a developer (a model), while measuring [the ledger of alarms](../alarm-ledger.md).
 
@@ -23,4 +23,4 @@ An entry does not say which token sent its row, and those beyond the 4,000 that 
 
 **To try.** A second cursor for the entries whose alert `has_sos`, which goes first. Among those, take tokens or tenants in turn.
 
-**Script.** `tests/known-bugs/stress/N491-*.py`. It goes by the machine's speed, so CI does not run it.
+**Script.** `tests/known-bugs/stress/N491-*.py`. They go by the machine's speed, so CI does not run them.

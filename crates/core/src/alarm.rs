@@ -181,6 +181,11 @@ impl Alarms {
         self.0 & NAME_BITS == 0
     }
 
+    /// Whether any of them [may be a button](Self::PRESSED).
+    pub fn has_press(self) -> bool {
+        self.0 & Self::PRESSED.0 != 0
+    }
+
     pub fn contains(self, other: Self) -> bool {
         self.union(other) == self
     }

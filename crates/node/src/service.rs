@@ -87,6 +87,7 @@ impl Service for Node {
         let excess = self.ingest.alarm_rate.meter(ticket.token(), &fixes);
         let fixes = excess.strip(fixes);
         let alarmed = read::bell::alarmed(&fixes);
+        read::bell::announce(&self.reads, ticket.token(), &alarmed);
         let mut ingested = ingest::gateway::save(&self.ingest, ticket, &fixes).await;
         read::erased::spare_stored(&self.reads, &fixes, &mut ingested).await;
         self.base.meters.count(&ingested.verdicts);
@@ -96,11 +97,14 @@ impl Service for Node {
     }
 
     async fn keep_alarms(&self, token: &str, alarms: FixBatch) -> Ingested {
-        let excess = self.ingest.alarm_rate.meter(convoy_service::token_hash(token), &alarms);
+        let token = convoy_service::token_hash(token);
+        let excess = self.ingest.alarm_rate.meter(token, &alarms);
         let alarms = excess.leave_out(&alarms);
+        let alarmed = read::bell::alarmed(&alarms);
+        read::bell::announce(&self.reads, token, &alarmed);
         let mut ingested = ingest::gateway::keep_alarms(&self.ingest, &alarms).await;
         excess.put_back(&mut ingested);
-        read::bell::ring(&self.reads, read::bell::alarmed(&alarms)).await;
+        read::bell::ring(&self.reads, alarmed).await;
         ingested
     }
 
@@ -208,6 +212,10 @@ impl Service for Node {
 
     async fn next_alarmed(&self) -> Vec<(Vehicle, convoy_core::Alarms)> {
         read::bell::hear(&self.reads).await
+    }
+
+    fn alarm_sender(&self, vehicle: &[u8]) -> Option<u32> {
+        read::bell::sender_of(&self.reads, vehicle)
     }
 
     fn alarm_shards(&self) -> usize {

@@ -397,6 +397,11 @@ pub trait Service: Send + Sync + 'static {
         std::future::pending().await
     }
 
+    /// On the coordinator, a number for the token that has lately sent a press of this vehicle.
+    fn alarm_sender(&self, _vehicle: &[u8]) -> Option<u32> {
+        None
+    }
+
     /// Every shard that has ever stored a row has a lower number.
     fn alarm_shards(&self) -> usize {
         0

@@ -46,6 +46,7 @@ pub struct Found {
     pub vehicle: Vehicle,
     pub row: AlarmRow,
     pub heeded: Alarms,
+    pub sender: Option<u32>,
     id: RowId,
 }
 
@@ -58,7 +59,8 @@ impl Found {
         heeded: Alarms,
     ) -> Self {
         let hash = xxh3_64(&store::to_bytes(&(row, copies)));
-        Self { vehicle, row, heeded, id: RowId { shard, slice: row.slice(settings), hash } }
+        let id = RowId { shard, slice: row.slice(settings), hash };
+        Self { vehicle, row, heeded, sender: None, id }
     }
 }
 
@@ -185,7 +187,8 @@ impl Book {
         page.taken.retain(|it| it.slice > self.cursor(it.shard));
         page.taken.push(found.id);
         let row = (&found.vehicle, &found.row);
-        let entries = page.sheet.hear(self.terms(rules), row, found.heeded, track);
+        let mut entries = page.sheet.hear(self.terms(rules), row, found.heeded, track);
+        entries.iter_mut().for_each(|it| it.sender = found.sender);
         self.store(found.vehicle.clone(), page, entries);
     }
 

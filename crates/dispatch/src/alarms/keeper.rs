@@ -249,8 +249,11 @@ impl Keeper<'_> {
         let shared = rules.clone();
         let sift = move || sift(&settings, &shared, shard, rows);
         // Only an SOS comes at a rate that is sure to be low.
-        let found = if is_sos { sift() } else { self.dispatch.alarms.lane.run(sift).await };
+        let mut found = if is_sos { sift() } else { self.dispatch.alarms.lane.run(sift).await };
         let mut waiting = Vec::new();
+        found
+            .iter_mut()
+            .for_each(|it| it.sender = self.service.alarm_sender(it.vehicle.as_bytes()));
         let mut rest = found.into_iter().peekable();
         while rest.peek().is_some() {
             let decide = |book: &mut Book| {

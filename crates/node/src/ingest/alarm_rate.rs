@@ -73,7 +73,7 @@ impl Meter {
     }
 
     fn takes(&mut self, vehicle: &[u8], alarms: Alarms) -> bool {
-        if !alarms.each().any(|it| Alarms::PRESSED.contains(it)) {
+        if !alarms.has_press() {
             return self.state.add_one(&STATE);
         }
         let presser @ (_, is_sos) = (vehicle_hash(vehicle), alarms.contains(Alarms::SOS));
@@ -105,11 +105,10 @@ pub struct Excess(Vec<usize>);
 impl AlarmRate {
     /// Counts a batch's alarms against the rates of a token, which is given by its hash.
     pub fn meter(&self, token: Option<u64>, batch: &FixBatch) -> Excess {
-        let mut alarmed =
-            batch.iter().enumerate().filter(|it| !it.1.1.alarms.is_empty()).peekable();
-        if alarmed.peek().is_none() {
+        if !batch.has_alarms() {
             return Excess(Vec::new());
         }
+        let alarmed = batch.iter().enumerate().filter(|it| !it.1.1.alarms.is_empty());
         let (mut meters, now) = (self.0.lock(), Instant::now());
         if meters.swept.is_none_or(|it| now - it >= MEMORY) {
             meters.swept = Some(now);

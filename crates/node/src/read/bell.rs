@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::{Alarms, FixBatch, Vehicle};
+use convoy_core::{Alarms, FixBatch, Vehicle, vehicle_hash};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
@@ -24,6 +24,8 @@ const GATHER: Duration = Duration::from_millis(50);
 const SOS_WAIT: Duration = Duration::from_millis(250);
 /// Besides those with an SOS, whose rate is bounded.
 const VEHICLES_MAX: usize = 10_000;
+/// The senders of at least so many vehicles' presses are remembered, and of twice that at most.
+const SENDERS_MAX: usize = 50_000;
 
 type Alarmed = Vec<(Vehicle, Alarms)>;
 
@@ -54,11 +56,38 @@ pub struct Bell {
     unsent: Pending,
     unheard: Pending,
     rung: Notify,
+    /// By the vehicle's hash: the latest, and those before.
+    senders: Mutex<[BTreeMap<u64, u32>; 2]>,
+}
+
+impl Bell {
+    fn note_sender(&self, sender: u32, vehicles: &[u64]) {
+        let [latest, earlier] = &mut *self.senders.lock();
+        if latest.len() >= SENDERS_MAX {
+            *earlier = std::mem::take(latest);
+        }
+        latest.extend(vehicles.iter().map(|it| (*it, sender)));
+    }
 }
 
 pub fn alarmed(batch: &FixBatch) -> Alarmed {
+    if !batch.has_alarms() {
+        return Vec::new();
+    }
     let rows = batch.iter().filter(|it| !it.1.alarms.is_empty());
     rows.map(|(id, fix)| (Vehicle::from_utf8_lossy(id), fix.alarms)).collect()
+}
+
+/// On a gateway, before these rows are stored: says whose presses they are, which no row has room for.
+/// With the ring it would be too late, since another's ring can have them read first.
+pub fn announce(node: &Arc<ReadNode>, token: Option<u64>, alarmed: &Alarmed) {
+    let Some(token) = token else { return };
+    let pressed = alarmed.iter().filter(|it| it.1.has_press());
+    let vehicles = Vec::from_iter(pressed.map(|it| vehicle_hash(it.0.as_bytes())));
+    if !vehicles.is_empty() {
+        let (gateway, call) = (node.clone(), Ring::Coming { sender: token as u32, vehicles });
+        node.spawn(async move { _ = gateway.ask(CONTROL, &call).await });
+    }
 }
 
 /// On a gateway, once these rows have their verdicts.
@@ -69,17 +98,22 @@ pub async fn ring(node: &Arc<ReadNode>, alarmed: Alarmed) {
         let gateway = node.clone();
         node.spawn(async move {
             tokio::time::sleep(GATHER).await;
-            gateway.ask(CONTROL, &Ring(gateway.bell.unsent.take())).await.ok();
+            gateway.ask(CONTROL, &Ring::Stored(gateway.bell.unsent.take())).await.ok();
         });
     }
     if !sos.is_empty() {
         let (gateway, (heard, has_been_heard)) = (node.clone(), oneshot::channel());
         node.spawn(async move {
-            gateway.ask(CONTROL, &Ring(sos)).await.ok();
+            gateway.ask(CONTROL, &Ring::Stored(sos)).await.ok();
             heard.send(()).ok();
         });
         tokio::time::timeout(SOS_WAIT, has_been_heard).await.ok();
     }
+}
+
+/// On the coordinator, what was last [announced](announce) for a vehicle.
+pub fn sender_of(node: &ReadNode, vehicle: &[u8]) -> Option<u32> {
+    node.bell.senders.lock().iter().find_map(|it| it.get(&vehicle_hash(vehicle)).copied())
 }
 
 pub async fn hear(node: &ReadNode) -> Alarmed {
@@ -88,15 +122,23 @@ pub async fn hear(node: &ReadNode) -> Alarmed {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Ring(Alarmed);
+pub enum Ring {
+    Coming { sender: u32, vehicles: Vec<u64> },
+    Stored(Alarmed),
+}
 
 impl Call for Ring {
     type Reply = ();
 
     async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<()> {
         node.control.leading()?;
-        node.bell.unheard.add(self.0);
-        node.bell.rung.notify_one();
+        match self {
+            Self::Coming { sender, vehicles } => node.bell.note_sender(sender, &vehicles),
+            Self::Stored(alarmed) => {
+                node.bell.unheard.add(alarmed);
+                node.bell.rung.notify_one();
+            }
+        }
         Ok(())
     }
 }

@@ -46,6 +46,8 @@ pub struct AlarmEntry {
     /// another vehicle's may be.
     pub slice: Slice,
     pub news: AlarmNews,
+    /// Stands for the token that sent a press, if that is known. Webhooks serve senders in turn.
+    pub sender: Option<u32>,
 }
 
 /// Each assessment is the whole alert after its entry, with the tags, zones and mutes that held.

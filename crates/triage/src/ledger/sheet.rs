@@ -127,7 +127,7 @@ impl Sheet {
             }
         };
         self.slice = slice;
-        entries.push(AlarmEntry { vehicle: vehicle.clone(), slice, news });
+        entries.push(AlarmEntry { vehicle: vehicle.clone(), slice, news, sender: None });
         entries
     }
 
@@ -192,7 +192,7 @@ impl Sheet {
     fn change(&mut self, alert: Assessment) -> AlarmEntry {
         let (vehicle, slice) = (alert.incident.vehicle.clone(), alert.slice);
         (self.slice, self.open) = (slice, Some(alert.clone()));
-        AlarmEntry { vehicle, slice, news: AlarmNews::Changed(alert) }
+        AlarmEntry { vehicle, slice, news: AlarmNews::Changed(alert), sender: None }
     }
 
     /// Ends the open alert. `last` is the vehicle's latest position, if that is known.
@@ -206,6 +206,6 @@ impl Sheet {
         alert.silence = alert.silence.map(|it| Silence { ended, ..it });
         alert.ruling = alert.ruling.map(|it| Ruling { closed: true, ..it });
         let vehicle = alert.incident.vehicle.clone();
-        Some(AlarmEntry { vehicle, slice: self.slice, news: AlarmNews::Ended(alert) })
+        Some(AlarmEntry { vehicle, slice: self.slice, news: AlarmNews::Ended(alert), sender: None })
     }
 }

@@ -8,6 +8,7 @@
 
 mod outbox;
 pub mod own;
+mod queues;
 #[cfg(test)]
 mod tests;
 
@@ -25,7 +26,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, sleep_until};
 
-pub use self::outbox::{Due, Outbox, Post, Progress};
+pub use self::outbox::{Due, Outbox, Post, Progress, Reading};
 use super::send::Failure;
 use crate::alarms::{self, Numbered};
 use crate::ledger::Found;
@@ -38,8 +39,11 @@ pub type Gate = Semaphore;
 
 /// Whether the latest of an alert's alarms may be a button, and not a state such as an open door.
 fn has_press(alert: &Assessment) -> bool {
-    let latest = alert.presses().and_then(|it| it.listed.last().map(|press| press.alarms));
-    latest.unwrap_or_default().each().any(|it| Alarms::PRESSED.contains(it))
+    latest_alarms(alert).has_press()
+}
+
+fn latest_alarms(alert: &Assessment) -> Alarms {
+    alert.presses().and_then(|it| it.listed.last().map(|press| press.alarms)).unwrap_or_default()
 }
 
 /// Whether a page that was read from this cursor lacks entries.
@@ -78,16 +82,42 @@ impl Lane {
         outcome
     }
 
-    /// Moves the cursor over entries that are all another endpoint's. Returns `false` if it is behind them.
+    /// Takes the endpoint's entries from a page that was read from a cursor. See [`Outbox::take`].
+    pub fn take(
+        &self,
+        (from, page): (u64, &Found<Numbered>),
+        is_own: impl Fn(&AlarmEntry) -> bool,
+        judge: impl FnMut(Due, &AlarmEntry, Reading) -> bool,
+        write: impl Fn(Due, &AlarmEntry) -> Option<Post>,
+    ) {
+        let entries = Vec::from_iter(page.entries.iter().filter(|it| is_own(&it.1)));
+        self.edit(|outbox| {
+            let before = outbox.after();
+            outbox.take([from, page.through], &entries, judge, write);
+            // Each cursor comes to a gap, and the last one counts it.
+            if has_gap(page, from) && outbox.after() > before {
+                outbox.note_loss();
+            }
+        });
+    }
+
+    /// Moves the cursors over entries that are all another endpoint's. Returns `false` if it is behind them.
     pub fn pass(&self, [from, through]: [u64; 2]) -> bool {
         let mut outbox = self.outbox.lock();
-        outbox.take([from, through], [], |_, _| None);
-        outbox.after() >= through
+        outbox.take([from, through], &[], |_, _, _| false, |_, _| None);
+        outbox.head() >= through
     }
 
     pub async fn until(&self, holds: impl Fn(&Outbox) -> bool) {
+        self.until_some(|it| holds(it).then_some(())).await
+    }
+
+    pub async fn until_some<T>(&self, find: impl Fn(&Outbox) -> Option<T>) -> T {
         let mut changed = self.changed.subscribe();
-        while !self.look(&holds) {
+        loop {
+            if let Some(found) = self.look(&find) {
+                return found;
+            }
             changed.changed().await.expect("the lane has the sender");
         }
     }
@@ -118,9 +148,9 @@ impl Lane {
                 sleep_until(next_at?).await;
                 gate.acquire().await.ok()
             };
-            // The message is chosen once the turn has come. A new press also takes over the turn of
+            // The message is chosen once the turn has come. An urgent press also takes over the turn of
             // an attempt that has ended, or it would wait for the other lane's next one too.
-            let (permit, only_new_presses) = tokio::select! {
+            let (permit, only_urgent) = tokio::select! {
                 biased;
                 Some((permit, number, outcome)) = in_flight.next() => {
                     self.edit(|it| it.settle(number, outcome));
@@ -130,7 +160,7 @@ impl Lane {
                 Some(permit) = turn => (permit, false),
                 _ = changed.changed() => continue,
             };
-            let started = self.outbox.lock().start(only_new_presses);
+            let started = self.outbox.lock().start(only_urgent);
             if let Some((number, message)) = started {
                 let attempt = post(message, self.look(|it| it.has_failed(number)));
                 in_flight.push(async move { (permit, number, attempt.await) });

@@ -2,6 +2,9 @@
 //!
 //! A message that fails holds up no other, except the end of its own alert. So the cursor passes an
 //! entry once that is judged, and the entries that are still owed are saved by their numbers.
+//!
+//! The *head* takes each press as it comes, and never waits for room. A [`Queue`] that is full drops
+//! behind it with a cursor of its own. The last cursor follows all those, and takes the other entries.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,12 +19,15 @@ use tokio::time::Instant;
 
 use super::super::delivery::{RETRY_GAP_FIRST, next_wait};
 use super::super::send::Failure;
+use super::queues::{Queue, Turns};
 use crate::alarms::Numbered;
 
 /// However many messages an endpoint refuses, it gets ten retries a second at most.
 const RETRIES_GAP: Duration = RETRY_GAP_FIRST;
 /// Messages that have failed so often take turns. Until then, fewer failures go first.
 const FAILURES_RANKED: u32 = 4;
+/// The queues share the room for presses, but each has this much.
+const SHARE_MIN: usize = 8;
 
 /// An entry whose message is to be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,13 +36,34 @@ pub struct Due {
     pub slice: Slice,
     /// The slice in which it is sent as released, to an endpoint that is new or has seen a restore.
     pub restated_in: Option<Slice>,
+    /// Whose room it takes.
+    queue: Option<Queue>,
+}
+
+impl Due {
+    pub fn new(number: u64, entry: &AlarmEntry, restated_in: Option<Slice>) -> Self {
+        Self { number, slice: entry.slice, restated_in, queue: None }
+    }
+}
+
+/// How an entry comes before an endpoint's judge.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reading {
+    /// A press, of which the verdict counts. Earlier entries of its alert may be yet to come.
+    Early,
+    /// Each entry comes so once, and a press only to be remembered.
+    InOrder,
 }
 
 /// What a successor needs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
-    /// The last entry that has been judged.
+    /// All entries up to this one have been judged.
     pub after: u64,
+    /// Where the head is, if it has gone further.
+    ahead: Option<u64>,
+    /// The cursors of the queues that it has left behind.
+    behind: BTreeMap<Queue, u64>,
     /// In order.
     pub owed: Vec<Due>,
     pub problem: Option<String>,
@@ -46,6 +73,15 @@ pub struct Progress {
 }
 
 impl Progress {
+    pub fn at(after: u64) -> Self {
+        Self { after, ..Self::default() }
+    }
+
+    /// Moves all the cursors.
+    pub fn move_to(&mut self, after: u64) {
+        (self.after, self.ahead, self.behind) = (after, None, BTreeMap::new());
+    }
+
     /// How far both lanes have delivered everything, if the other has come so far.
     pub fn hold_back(&self, other: Cursor) -> Cursor {
         let first = self.owed.iter().map(|it| it.slice).min().filter(|it| *it <= other.slice);
@@ -71,7 +107,8 @@ struct Owed {
 struct Letter {
     post: Arc<Post>,
     incident: IncidentId,
-    is_press: bool,
+    /// Whose turn it takes.
+    queue: Option<Queue>,
     is_end: bool,
 }
 
@@ -79,8 +116,8 @@ impl Letter {
     fn new(entry: &AlarmEntry, post: Post) -> Option<Self> {
         let alert = entry.alert()?;
         let is_end = matches!(entry.news, AlarmNews::Ended(_));
-        let is_press = !is_end && super::has_press(alert);
-        Some(Self { post: post.into(), incident: alert.incident.clone(), is_press, is_end })
+        let queue = Queue::of_alert(entry);
+        Some(Self { post: post.into(), incident: alert.incident.clone(), queue, is_end })
     }
 }
 
@@ -90,13 +127,45 @@ pub struct Outbox {
     owed: BTreeMap<u64, Owed>,
     owed_max: usize,
     retries_from: Instant,
+    turns: Turns,
+}
+
+/// How many messages take each queue's room, and that of the other entries.
+struct Rooms {
+    /// All of them, and those that have not failed.
+    taken: BTreeMap<Option<Queue>, (usize, usize)>,
+    owed_max: usize,
+}
+
+impl Rooms {
+    fn share(&self, queue: Option<Queue>) -> usize {
+        let queues = self.taken.keys().len() - usize::from(self.taken.contains_key(&None));
+        let of_queue = (self.owed_max / queues.max(1)).max(SHARE_MIN.min(self.owed_max));
+        if queue.is_some() { of_queue } else { self.owed_max }
+    }
+
+    fn has_room(&self, queue: Option<Queue>) -> bool {
+        self.taken.get(&queue).is_none_or(|it| it.0 < self.share(queue))
+    }
+
+    /// Whether to read for it. A page for each message that has left would cost more than the message.
+    fn runs_low(&self, queue: Option<Queue>) -> bool {
+        let fresh = self.taken.get(&queue).map_or(0, |it| it.1);
+        self.has_room(queue) && fresh <= self.share(queue) / 2
+    }
+
+    fn add(&mut self, queue: Option<Queue>, is_fresh: bool) {
+        let (all, fresh) = self.taken.entry(queue).or_default();
+        *all += 1;
+        *fresh += usize::from(is_fresh);
+    }
 }
 
 impl Outbox {
     pub fn new(mut progress: Progress, owed_max: usize) -> Self {
         let saved = std::mem::take(&mut progress.owed);
-        let mut outbox =
-            Self { progress, owed: BTreeMap::new(), owed_max, retries_from: Instant::now() };
+        let (owed, turns, retries_from) = (BTreeMap::new(), Turns::default(), Instant::now());
+        let mut outbox = Self { progress, owed, owed_max, retries_from, turns };
         saved.into_iter().for_each(|due| outbox.insert(due, None));
         outbox
     }
@@ -109,9 +178,28 @@ impl Outbox {
         self.progress.after
     }
 
-    /// Without room, the entries wait in the ledger.
-    pub fn has_room(&self) -> bool {
-        self.owed.len() < self.owed_max
+    pub fn head(&self) -> u64 {
+        self.progress.ahead.unwrap_or(self.progress.after)
+    }
+
+    /// The last cursor passes no press that has yet to be taken, so an end is owed only after its starts.
+    fn presses_taken_through(&self) -> u64 {
+        self.progress.behind.values().copied().min().unwrap_or(self.head())
+    }
+
+    /// A cursor behind the head that has room for more. Without room, entries wait in the ledger.
+    pub fn wanted(&self) -> Option<u64> {
+        let Progress { after, ahead, behind, .. } = &self.progress;
+        let rooms = ahead.map(|_| self.rooms())?;
+        let queues = behind.iter().map(|(queue, cursor)| (Some(*queue), *cursor));
+        let last = (*after < self.presses_taken_through()).then_some((None, *after));
+        queues.chain(last).filter(|it| rooms.runs_low(it.0)).map(|it| it.1).max()
+    }
+
+    fn rooms(&self) -> Rooms {
+        let mut rooms = Rooms { taken: BTreeMap::new(), owed_max: self.owed_max };
+        self.owed.values().for_each(|it| rooms.add(it.due.queue, it.failures == 0));
+        rooms
     }
 
     fn insert(&mut self, due: Due, letter: Option<Letter>) {
@@ -120,29 +208,62 @@ impl Outbox {
         self.owed.insert(due.number, owed);
     }
 
-    /// Takes, as far as it has room, the endpoint's entries among those after `from` and up to `through`.
-    /// `judge` sees each once, and gives its message if it is to be sent.
-    pub fn take<'a>(
+    /// Gives the endpoint's entries among those after `from` and up to `through` to each cursor that
+    /// stands there, as far as it has room. `judge` says whether an entry's message is to be sent.
+    pub fn take(
         &mut self,
         [from, through]: [u64; 2],
-        entries: impl IntoIterator<Item = &'a Numbered>,
-        mut judge: impl FnMut(Due, &AlarmEntry) -> Option<Post>,
+        entries: &[&Numbered],
+        mut judge: impl FnMut(Due, &AlarmEntry, Reading) -> bool,
+        write: impl Fn(Due, &AlarmEntry) -> Option<Post>,
     ) {
-        let after = self.progress.after;
-        if !(from..through).contains(&after) {
-            return;
-        }
-        for (number, entry) in entries.into_iter().filter(|it| it.0 > after) {
-            if !self.has_room() {
-                self.progress.after = number - 1;
-                return;
+        let (span, head, mut rooms) = (from..through, self.head(), self.rooms());
+        let behind = self.progress.behind.extract_if(.., |_, it| span.contains(it));
+        let mut reading = BTreeMap::from_iter(behind);
+        for (number, entry) in entries {
+            let Some(queue) = Queue::of_press(entry) else { continue };
+            let cursor = reading.get(&queue).unwrap_or(&head);
+            if self.progress.behind.contains_key(&queue) || !(from..*number).contains(cursor) {
+                continue;
             }
-            let due = Due { number: *number, slice: entry.slice, restated_in: None };
-            if let Some(post) = judge(due, entry) {
+            let due = Due { queue: Some(queue), ..Due::new(*number, entry, None) };
+            if !rooms.has_room(due.queue) {
+                reading.remove(&queue);
+                self.progress.behind.insert(queue, number - 1);
+            } else if judge(due, entry, Reading::Early)
+                && let Some(post) = write(due, entry)
+            {
+                rooms.add(due.queue, true);
                 self.owe(due, entry, post);
             }
         }
-        self.progress.after = through;
+        if through < head {
+            self.progress.behind.extend(reading.into_keys().map(|queue| (queue, through)));
+        }
+        let head = if span.contains(&head) { through } else { head };
+        self.progress.ahead = Some(head);
+
+        let after = self.progress.after;
+        if span.contains(&after) {
+            let mut last = through.min(self.presses_taken_through());
+            for (number, entry) in entries.iter().filter(|it| it.0 > after) {
+                let is_press = Queue::of_press(entry).is_some();
+                if *number > last || !(is_press || rooms.has_room(None)) {
+                    last = last.min(number - 1);
+                    break;
+                }
+                let due = Due::new(*number, entry, None);
+                if judge(due, entry, Reading::InOrder)
+                    && !is_press
+                    && let Some(post) = write(due, entry)
+                {
+                    rooms.add(None, true);
+                    self.owe(due, entry, post);
+                }
+            }
+            self.progress.after = last;
+        }
+        self.progress.ahead = Some(head).filter(|it| *it > self.progress.after);
     }
 
     pub fn owe(&mut self, due: Due, entry: &AlarmEntry, post: Post) {
@@ -198,15 +319,19 @@ impl Outbox {
     }
 
     /// Marks the most pressing message as in flight.
-    pub fn start(&mut self, only_new_presses: bool) -> Option<(u64, Arc<Post>)> {
-        let now = Instant::now();
+    pub fn start(&mut self, only_urgent: bool) -> Option<(u64, Arc<Post>)> {
+        let (now, turns) = (Instant::now(), &self.turns);
         let may_start = |(owed, letter, at): &(&Owed, &Letter, Instant)| {
-            *at <= now && (!only_new_presses || (letter.is_press && owed.failures == 0))
+            *at <= now && (!only_urgent || (owed.failures == 0 && turns.is_urgent(letter.queue)))
         };
         let (owed, letter, _) = self.free().filter(may_start).min_by_key(|(owed, letter, _)| {
-            (!letter.is_press, owed.failures.min(FAILURES_RANKED), owed.retry_at)
+            let urgent = letter.queue.filter(|_| turns.is_urgent(letter.queue));
+            let (is_sos, failures) = (urgent.is_some_and(|it| it.is_sos), owed.failures);
+            let last_turn = turns.last_turn(letter.queue);
+            (urgent.is_none(), failures.min(FAILURES_RANKED), last_turn, !is_sos, owed.retry_at)
         })?;
-        let (number, post) = (owed.due.number, letter.post.clone());
+        let (number, post, queue) = (owed.due.number, letter.post.clone(), letter.queue);
+        self.turns.give(queue);
         self.owed.entry(number).and_modify(|it| it.is_in_flight = true);
         Some((number, post))
     }
@@ -215,8 +340,19 @@ impl Outbox {
         self.owed.get(&number).is_some_and(|it| it.failures > 0)
     }
 
+    /// Whether a queue has nothing left for a first attempt.
+    fn is_dry(&self, queue: Queue) -> bool {
+        let untried = self.owed.values().filter(|it| it.failures == 0 && !it.is_in_flight);
+        !self.progress.behind.contains_key(&queue)
+            && untried.flat_map(|it| &it.letter).all(|it| it.queue != Some(queue))
+    }
+
     /// Takes the outcome of an attempt.
     pub fn settle(&mut self, number: u64, outcome: Result<(), Failure>) {
+        let queue = self.owed.get(&number).and_then(|it| it.letter.as_ref()?.queue);
+        if let Some(queue) = queue.filter(|it| self.is_dry(*it)) {
+            self.turns.note_dry(queue);
+        }
         let Some(owed) = self.owed.get_mut(&number) else { return };
         let Err(Failure { cause, retry_after }) = outcome else {
             self.owed.remove(&number);

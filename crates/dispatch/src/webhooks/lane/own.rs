@@ -18,13 +18,16 @@ use super::super::endpoints::{self, Endpoint};
 use super::super::message::Writer;
 use super::super::policy::{Filter, lists};
 use super::super::state::{difference, order, read_by_id};
-use super::{Due, Gate, Lane, Outbox, Post, Progress, has_gap, has_press, insist};
+use super::{Due, Gate, Lane, Outbox, Post, Progress, Reading, has_press, insist};
 use crate::rules::Rules;
 use crate::store::{self, Stored};
 use crate::{Dispatch, alarms};
 
 pub const PREFIX: &str = "webhook-alarms/";
+/// Of presses, and again of other messages.
 const OWED_MAX: usize = 4_000;
+/// Bounds the memory of an endpoint that takes presses while its last cursor is stuck.
+const TOLD_EARLY_MAX: usize = 200_000;
 /// A successor repeats the messages since the last save, so saves are frequent, unless they are large.
 const SAVE_GAP: Duration = Duration::from_millis(200);
 const SAVE_GAP_A_RECORD: Duration = Duration::from_micros(50);
@@ -62,7 +65,7 @@ pub async fn moving(
     let (version, mut saved) = store::get_or_default::<Saved>(service, &key).await?;
     let last = alarms::last(service).await?;
     let Some(after) = after else {
-        saved.progress.after = last;
+        saved.progress.move_to(last);
         return Ok((store::swap(key, version, &saved), false));
     };
     let (through, progress) = (after.through(), &mut saved.progress);
@@ -70,7 +73,7 @@ pub async fn moving(
     let is_skip = progress.problem.is_some()
         && progress.owed.iter().any(|it| Cursor::after_slice(it.slice) == after);
     if goes_back && !is_skip {
-        progress.after = alarms::cursor_after(service, through).await?;
+        progress.move_to(alarms::cursor_after(service, through).await?);
         progress.owed.clear();
     }
     progress.owed.retain(|it| it.slice > through);
@@ -105,7 +108,7 @@ pub(super) fn judge(
     terms: (&Filter, &Rules),
     settings: &Settings,
     told: &mut Told,
-    entry: &AlarmEntry,
+    (entry, reading): (&AlarmEntry, Reading),
 ) -> bool {
     let (alert, is_news) = match &entry.news {
         AlarmNews::Repeated(_) => return false,
@@ -116,8 +119,11 @@ pub(super) fn judge(
     // Its own slice may still be open, so that a zone could yet change before the close.
     let time_ms = entry.row().map_or(settings.close_of(entry.slice - 1), |it| it.received_ms);
     let is_due = is_news && passes(terms, alert, time_ms);
-    if is_due {
+    if is_due && reading == Reading::InOrder {
         told.insert(alert.incident.clone(), alert.alarms());
+    } else if is_due && told.len() < TOLD_EARLY_MAX {
+        // Its end must follow even if the filter changes first. A count would hide earlier entries.
+        told.entry(alert.incident.clone()).or_insert(0);
     }
     is_due
 }
@@ -185,7 +191,8 @@ impl<'a> Follower<'a> {
             // First, so that it takes the memory as it was loaded for what is saved.
             biased;
             Err(error) = self.keep_saving() => Err(error),
-            () = self.follow() => Ok(()),
+            () = self.follow(|it| Some(it.head())) => Ok(()),
+            () = self.follow(Outbox::wanted) => Ok(()),
             never = self.lane.send(gate, post) => match never {},
             never = catch_up => never,
         }
@@ -205,30 +212,26 @@ impl<'a> Follower<'a> {
         Some(Post { id: message.webhook_id(&self.descent), body: message.body })
     }
 
-    /// Judges each new entry, for as long as the endpoint has this version.
-    async fn follow(&self) {
+    /// Reads on from a cursor, for as long as the endpoint has this version.
+    async fn follow(&self, cursor: fn(&Outbox) -> Option<u64>) {
         let (service, (last_skipped, skipped_through)) =
             (&*self.dispatch.service, self.loaded.1.skipped);
         loop {
-            self.lane.until(Outbox::has_room).await;
-            let after = self.lane.look(Outbox::after);
+            let after = self.lane.until_some(cursor).await;
             let page = insist(|| alarms::wait(self.dispatch, after)).await;
             let read = || async {
                 tokio::try_join!(self.dispatch.rules.current(service), self.is_replaced())
             };
             let (rules, false) = insist(read).await else { return };
             let terms = (&self.endpoint.value.filter, &*rules);
-            self.lane.edit(|outbox| {
+            let is_due = |due: Due, entry: &AlarmEntry, reading| {
+                let is_skipped = due.number <= last_skipped && due.slice <= skipped_through;
                 let told = &mut *self.told.lock();
-                outbox.take([after, page.through], &page.entries, |due, entry| {
-                    let is_skipped = due.number <= last_skipped && due.slice <= skipped_through;
-                    let is_due = judge(terms, &self.charter.settings, told, entry) && !is_skipped;
-                    is_due.then(|| self.write(&rules, due, entry))?
-                });
-                if has_gap(&page, after) {
-                    outbox.note_loss();
-                }
-            });
+                judge(terms, &self.charter.settings, told, (entry, reading)) && !is_skipped
+            };
+            let write = |due, entry: &AlarmEntry| self.write(&rules, due, entry);
+            self.lane.take((after, &page), |_| true, is_due, write);
+            tokio::task::coop::consume_budget().await;
         }
     }
 
@@ -257,7 +260,7 @@ impl<'a> Follower<'a> {
                     }
                     told.insert(alert.incident.clone(), alert.alarms());
                     let restated_in = Some(entry.slice.max(published + 1));
-                    let due = Due { number: *number, slice: entry.slice, restated_in };
+                    let due = Due::new(*number, entry, restated_in);
                     if let Some(post) = self.write(rules, due, entry) {
                         outbox.owe(due, entry, post);
                     }

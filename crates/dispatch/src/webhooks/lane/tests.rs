@@ -14,6 +14,8 @@ use super::own::{Told, judge};
 use super::*;
 use crate::testing::{DEPOT, ROAD, assessment, rules};
 
+mod floods;
+
 const ENTRIES: u64 = 60;
 const ENTRIES_GAP: Duration = Duration::from_secs(2);
 
@@ -45,9 +47,34 @@ fn ledger(dice: &mut StdRng) -> Vec<Numbered> {
                 AlarmNews::Ended(alert)
             }
         };
-        (number, AlarmEntry { vehicle: format!("v{vehicle}").into(), slice, news })
+        let sender = Some(number as u32 % 3);
+        (number, AlarmEntry { vehicle: format!("v{vehicle}").into(), slice, news, sender })
     };
     (1..=ENTRIES).map(entry).collect()
+}
+
+/// Reads as an endpoint does, in short pages. `came` says when an entry is made.
+async fn follow(
+    lane: &Lane,
+    (ledger, came): (&[Numbered], impl Fn(u64) -> Instant),
+    (filter, told): (&Filter, &Mutex<Told>),
+    write: fn(Due, &AlarmEntry) -> Option<Post>,
+) {
+    let rules = rules(Vec::new());
+    let read_on = async |cursor: fn(&Outbox) -> Option<u64>| {
+        while let Some(rest @ [next, ..]) = ledger.get(lane.until_some(cursor).await as usize..) {
+            sleep_until(came(next.0)).await;
+            let made = rest.iter().take(25).take_while(|it| came(it.0) <= Instant::now());
+            let entries = Vec::from_iter(made.cloned());
+            let through = next.0 - 1 + entries.len() as u64;
+            let page = Found { entries, through, expired: 0, losses: Vec::new() };
+            let judge = |_, entry: &_, reading| {
+                judge((filter, &rules), &Default::default(), &mut told.lock(), (entry, reading))
+            };
+            lane.take((next.0 - 1, &page), |_| true, judge, write);
+        }
+    };
+    tokio::join!(read_on(|it| Some(it.head())), read_on(Outbox::wanted));
 }
 
 /// The ID is the alert's, and then its count or `end`. The body is the entry's number.
@@ -74,7 +101,6 @@ struct Troubles {
 async fn deliver(ledger: &[Numbered], troubles: &Troubles) -> Vec<(String, u64, Duration)> {
     let filter = Filter { zones: vec!["depot".into()], ..Filter::default() };
     let (began, taken) = (Instant::now(), Mutex::new(Vec::<(String, _, _)>::new()));
-    let rules = rules(Vec::new());
     let came = |number: u64| ENTRIES_GAP * number as u32;
     let receive = |post: Arc<Post>, _| {
         let (now, number) = (began.elapsed(), u64::from(post.body[0]));
@@ -93,17 +119,7 @@ async fn deliver(ledger: &[Numbered], troubles: &Troubles) -> Vec<(String, u64, 
         let (lane, gate) = (Lane::new(saved.0.clone(), troubles.owed_max), Gate::new(1));
         let told = Mutex::new(saved.1.clone());
         lane.edit(|it| it.recall(ledger, ENTRIES, write));
-        let follow = async {
-            while let Some(next) = ledger.get(lane.look(Outbox::after) as usize) {
-                sleep_until(began + came(next.0)).await;
-                lane.until(Outbox::has_room).await;
-                let judge = |due, entry: &_| {
-                    judge((&filter, &rules), &Default::default(), &mut told.lock(), entry)
-                        .then(|| write(due, entry))?
-                };
-                lane.edit(|it| it.take([next.0 - 1, next.0], [next], judge));
-            }
-        };
+        let follow = follow(&lane, (ledger, |it| began + came(it)), (&filter, &told), write);
         let other_lane = async {
             while !troubles.other_attempt.is_zero() {
                 let _turn = gate.acquire().await;

@@ -19,8 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::super::lane::{Due, Gate, Lane, Outbox, Post, Progress, has_gap, insist};
 use super::Endpoint;
-use crate::alarms::{self, Numbered};
-use crate::{Dispatch, store};
+use crate::{Dispatch, alarms, store};
 
 pub const PROGRESS_KEY: &str = "tenant-webhook-alarms";
 const OWED_MAX: usize = 250;
@@ -44,7 +43,7 @@ impl Saved {
             false => self.through,
         };
         let other = self.others.get(&endpoint.serial).cloned();
-        other.unwrap_or(Progress { after, ..Progress::default() })
+        other.unwrap_or(Progress::at(after))
     }
 }
 
@@ -57,6 +56,13 @@ pub struct TenantLane {
     pub gate: Gate,
     /// The dealer has gone on without it.
     is_behind: Notify,
+}
+
+impl TenantLane {
+    fn is_due(&self, entry: &AlarmEntry) -> bool {
+        let is_event = matches!(entry.news, AlarmNews::Raised(..) | AlarmNews::Ended(_));
+        is_event && Some(entry.slice) > self.skipped_through
+    }
 }
 
 pub struct Lanes {
@@ -112,7 +118,7 @@ impl Lanes {
         self.started.notify_one();
         let through = others.values().map(|it| it.after).max().unwrap_or_default();
         others.values_mut().for_each(|it| it.delivered = 0);
-        let idle = Progress { after: through, ..Progress::default() };
+        let idle = Progress::at(through);
         others.retain(|serial, it| *serial > last_serial || *it != idle);
         let new = Saved { last_serial, through, others, restores };
         if new == saved {
@@ -146,8 +152,9 @@ impl Lanes {
                     _ if has_gap(&page, after) => false,
                     None => own.lane.pass(span),
                     Some(entries) => own.lane.edit(|outbox| {
-                        outbox.take(span, entries, |due, entry| self.judge(own, due, entry));
-                        outbox.after() >= page.through
+                        let write = |due, entry: &_| self.write(&own.tenant, due, entry);
+                        outbox.take(span, &entries, |_, entry, _| own.is_due(entry), write);
+                        outbox.head() >= page.through
                     }),
                 };
                 if !keeps_up {
@@ -161,28 +168,29 @@ impl Lanes {
     /// Reads for a lane whatever the dealer has not given it.
     pub async fn catch_up(&self, own: &TenantLane) -> Infallible {
         let service = &*self.dispatch.service;
-        let is_own = |it: &&Numbered| Tenant::name_in(&it.1.vehicle) == Some(own.tenant.as_str());
+        let is_own = |it: &AlarmEntry| Tenant::name_in(&it.vehicle) == Some(own.tenant.as_str());
+        let write = |due, entry: &AlarmEntry| self.write(&own.tenant, due, entry);
+        let read = |after| async move {
+            let page = insist(|| alarms::read(service, after)).await;
+            own.lane.take((after, &page), is_own, |_, entry, _| own.is_due(entry), write);
+            tokio::task::coop::consume_budget().await;
+        };
         let follow = async {
             loop {
-                own.lane.until(Outbox::has_room).await;
-                let after = own.lane.look(Outbox::after);
-                if Some(after) >= *self.dealt.lock() {
+                let head = own.lane.look(Outbox::head);
+                if Some(head) < *self.dealt.lock() {
+                    read(head).await;
+                } else {
                     own.is_behind.notified().await;
-                    continue;
                 }
-                let page = insist(|| alarms::read(service, after)).await;
-                own.lane.edit(|outbox| {
-                    let (span, entries) =
-                        ([after, page.through], page.entries.iter().filter(is_own));
-                    outbox.take(span, entries, |due, entry| self.judge(own, due, entry));
-                    if has_gap(&page, after) {
-                        outbox.note_loss();
-                    }
-                });
             }
         };
-        let recalled = own.lane.recall(service, |due, entry| self.write(&own.tenant, due, entry));
-        tokio::join!(follow, recalled).0
+        let refill = async {
+            loop {
+                read(own.lane.until_some(Outbox::wanted).await).await;
+            }
+        };
+        tokio::join!(follow, refill, own.lane.recall(service, write)).0
     }
 
     /// Sends the open alerts as released after a restore, whose original may have ended them.
@@ -199,7 +207,7 @@ impl Lanes {
             for (number, entry) in &open.entries {
                 let own = Tenant::name_in(&entry.vehicle).and_then(|it| lanes.get(it));
                 let restated_in = Some(entry.slice.max(published + 1));
-                let due = Due { number: *number, slice: entry.slice, restated_in };
+                let due = Due::new(*number, entry, restated_in);
                 if let Some(own) = own
                     && let Some(post) = self.write(&own.tenant, due, entry)
                 {
@@ -208,12 +216,6 @@ impl Lanes {
             }
             *self.restores.lock() = Some(restores);
         }
-    }
-
-    fn judge(&self, own: &TenantLane, due: Due, entry: &AlarmEntry) -> Option<Post> {
-        let is_event = matches!(entry.news, AlarmNews::Raised(..) | AlarmNews::Ended(_));
-        (is_event && Some(entry.slice) > own.skipped_through)
-            .then(|| self.write(&own.tenant, due, entry))?
     }
 
     /// The event that the tenant's feed would have for this entry alone.
