@@ -52,13 +52,13 @@ fn save(path: &Path, next: Slice, scorer: &Scorer) -> Result<()> {
     Ok(std::fs::write(path, postcard::to_stdvec(&saved)?)?)
 }
 
-/// Returns the next slice.
-fn load(path: &Path, scorer: &mut Scorer) -> Result<Slice> {
+/// The next slice, and what to score it with.
+fn load(path: &Path) -> Result<(Slice, Vec<Trips>, Knowledge)> {
     let (next, trips, head, parts): Saved = postcard::from_bytes(&std::fs::read(path)?)?;
-    scorer.shards = trips.iter().map(|it| Trips::load(it)).collect::<Result<_, _>>()?;
-    scorer.knowledge = Knowledge::load_head(&head)?.0;
-    parts.iter().try_for_each(|part| scorer.knowledge.load_part(part))?;
-    Ok(next)
+    let trips = trips.iter().map(|it| Trips::load(it)).collect::<Result<_, _>>()?;
+    let (mut knowledge, _) = Knowledge::load_head(&head)?;
+    parts.iter().try_for_each(|part| knowledge.load_part(part))?;
+    Ok((next, trips, knowledge))
 }
 
 #[derive(Default)]
@@ -159,8 +159,9 @@ impl Costs {
 pub fn run(args: &Args) -> Result<()> {
     let settings = Settings { route_memory_mib: args.route_memory_mib, ..Settings::default() };
     let mut scorer = Scorer::new(settings, args.shards);
-    let (first, from_ms) = match &args.load {
-        Some(path) => load(path, &mut scorer).map(|it| (it, settings.start_of(it) - WARM_UP_MS))?,
+    let mut loaded = args.load.as_deref().map(load).transpose()?;
+    let (first, from_ms) = match loaded {
+        Some((next, ..)) => (next, settings.start_of(next) - WARM_UP_MS),
         None => (settings.slice_of(START_MS), START_MS),
     };
     let end = first + args.duration_s * 1_000 / settings.slice_ms;
@@ -168,6 +169,9 @@ pub fn run(args: &Args) -> Result<()> {
     let mut costs = Costs::default();
     let mut replayer = Replayer::new(settings, &mut scorer, |scorer, slice, fleets| {
         if (first..end).contains(&slice) {
+            if let Some((_, trips, knowledge)) = loaded.take() {
+                (scorer.shards, scorer.knowledge) = (trips, knowledge);
+            }
             costs.score(scorer, slice, fleets);
             if (slice + 1 - first) % report_slices == 0 {
                 let minutes = (settings.end_of(slice) - START_MS) / 60_000;
