@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 
 /// A slice's change to a shard's trips.
 pub(crate) const OUTCOME: u8 = 2;
-pub(crate) const TRIPS: u8 = 4;
+pub(crate) const TRIPS: u8 = 5;
 pub(crate) const KNOWLEDGE: u8 = 6;
 pub(crate) const CHECKPOINT: u8 = 1;
 

@@ -20,6 +20,9 @@ pub(crate) const LOOK_MS: Millis = 30_000;
 /// How much of the model's memory is saved in one part.
 pub(crate) const PART_BYTES: usize = 8 << 20;
 
+/// So many stops' tiles are loaded together.
+const PREFETCH_STOPS: usize = 32;
+
 /// What a declared destination takes, with the copy of it that a checkpoint may hold.
 const DESTINATION_BYTES: usize = 64;
 
@@ -166,8 +169,11 @@ impl Knowledge {
         for journey in &lesson.journeys {
             self.teach(slice, |model| model.learn(journey, rules));
         }
-        for &(_, stop) in &lesson.annex.stops {
-            self.teach(slice, |model| model.learn_stop(stop));
+        for stops in lesson.annex.stops.chunks(PREFETCH_STOPS) {
+            self.model.prefetch(&Vec::from_iter(stops.iter().map(|(_, stop)| stop.listed_at())));
+            for &(_, stop) in stops {
+                self.teach(slice, |model| model.learn_stop(stop));
+            }
         }
         lesson.past_trips.iter().for_each(|points| self.learn_past_trip(slice, rules, points));
     }

@@ -41,17 +41,22 @@ fn nearest_share(a: Spot, b: Spot, to: Spot) -> f32 {
     (dot / (east * east + north * north).max(1.0)).clamp(0.0, 1.0)
 }
 
-/// Adds the indexes, strictly between the two given, that keep a path within the tolerance
+/// Calls `keep` with the indexes, strictly between the two given, that keep a path within the tolerance
 /// (Douglas and Peucker, 1973).
-pub(crate) fn simplify(spots: &[Spot], ends: [usize; 2], tolerance_m: f32, kept: &mut Vec<usize>) {
+pub(crate) fn simplify(
+    spots: &[Spot],
+    ends: [usize; 2],
+    tolerance_m: f32,
+    keep: &mut impl FnMut(usize),
+) {
     let [a, b] = ends.map(|end| spots[end]);
     let off_m = |at: usize| distance_m(spots[at], between(a, b, nearest_share(a, b, spots[at])));
     let furthest =
         (ends[0] + 1..ends[1]).map(|at| (off_m(at), at)).max_by(|a, b| a.0.total_cmp(&b.0));
     if let Some((_, at)) = furthest.filter(|(off_m, _)| *off_m > tolerance_m) {
-        simplify(spots, [ends[0], at], tolerance_m, kept);
-        kept.push(at);
-        simplify(spots, [at, ends[1]], tolerance_m, kept);
+        simplify(spots, [ends[0], at], tolerance_m, keep);
+        keep(at);
+        simplify(spots, [at, ends[1]], tolerance_m, keep);
     }
 }
 

@@ -7,6 +7,7 @@ use convoy_core::geo::wrap_lon;
 use convoy_core::prefetch::{prefetch, prefetch_slice};
 use convoy_core::{Fix, Millis, Point};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::knowledge::LOOK_MS;
 use crate::plane;
@@ -31,6 +32,9 @@ pub(crate) struct Step {
     north: i16,
     east: i16,
 }
+
+/// What one look adds to a trail. That is seldom more than two.
+pub(crate) type Steps = SmallVec<[Step; 4]>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Trail {
@@ -78,21 +82,21 @@ impl Trail {
 
     /// The steps that take the trail through the fixes after its end, or `None` if it cannot hold
     /// them.
-    pub fn steps_through(&self, fixes: &[Fix]) -> Option<Vec<Step>> {
+    pub fn steps_through(&self, fixes: &[Fix]) -> Option<Steps> {
         // The last mark's time is its fix's, rounded down by less than a second.
         let fixes = &fixes[fixes.partition_point(|fix| fix.time_ms < self.last.time_ms + 1_000)..];
         if fixes.last().is_none_or(|fix| fix.point.distance_m(self.last.point) < STEP_M_MIN) {
-            return Some(Vec::new());
+            return Some(Steps::new());
         }
         let later = fixes.iter().map(|fix| plane::spot(self.last.point, fix.point));
-        let spots: Vec<_> = std::iter::once([0.0; 2]).chain(later).collect();
-        let mut kept = Vec::with_capacity(fixes.len());
-        plane::simplify(&spots, [0, fixes.len()], TOLERANCE_M, &mut kept);
+        let spots: SmallVec<[_; 16]> = std::iter::once([0.0; 2]).chain(later).collect();
+        let mut kept = SmallVec::<[usize; 8]>::new();
+        plane::simplify(&spots, [0, fixes.len()], TOLERANCE_M, &mut |at| kept.push(at));
         kept.push(fixes.len());
         if self.steps.len() + kept.len() > STEPS_MAX {
             return None;
         }
-        let (mut mark, mut steps) = (self.last, Vec::with_capacity(kept.len()));
+        let (mut mark, mut steps) = (self.last, Steps::new());
         for at in kept {
             let step = mark.step_to(&fixes[at - 1])?;
             mark = mark.after(step);

@@ -20,7 +20,7 @@ use crate::model::{Model, Pairs, Part, Share, Tiles};
 use crate::novelty::Novelty;
 use crate::relay::{Baton, Relay};
 use crate::trips::state::State;
-use crate::trips::{Batch, Declared, Entry, Trips};
+use crate::trips::{Batch, Declared, States, Trips};
 
 /// The formats of the knowledge in releases 0.3.0, 0.4.0 and 0.5.0.
 const PLACES: u8 = 3;
@@ -31,6 +31,8 @@ pub(crate) const SHORT_TRIPS: u8 = 2;
 const SHORT_LANES: usize = 22;
 /// Their format until release 0.5.0.
 pub(crate) const TRIPS_WITHOUT_PREFIXES: u8 = 3;
+/// And until release 0.6.1.
+pub(crate) const UNPACKED_TRIPS: u8 = 4;
 
 /// The rules that a lesson was made by, and is learned by.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,7 +124,7 @@ pub(crate) fn load_trips(bytes: &[u8]) -> Result<Trips, FormatError> {
         let mut state = State::zeroed();
         bytemuck::bytes_of_mut(&mut state)[..2 * SHORT_LANES]
             .copy_from_slice(bytemuck::bytes_of(&lanes));
-        Entry(hash, state)
+        (hash, state)
     };
     let batch = |(states, trails, episodes, declared): (Vec<_>, _, _, _)| Batch {
         states: states.into_iter().map(widen).collect(),
@@ -141,19 +143,35 @@ fn without_prefixes(declared: BTreeMap<u64, (Point, Slice)>) -> BTreeMap<u64, De
         .collect()
 }
 
-pub(crate) fn load_trips_without_prefixes(bytes: &[u8]) -> Result<Trips, FormatError> {
-    const ENTRY_BYTES: usize = 68;
-    let widen = |saved: &[u8; ENTRY_BYTES]| {
-        let mut entry = Entry::zeroed();
-        bytemuck::bytes_of_mut(&mut entry)[..ENTRY_BYTES].copy_from_slice(saved);
-        entry
+/// Reads entries of so many bytes: a hash, and the first lanes of a state.
+fn unpacked_states<const ENTRY_BYTES: usize>(saved: &[u8]) -> States {
+    let widen = |entry: &[u8; ENTRY_BYTES]| {
+        let (hash, lanes) = entry.split_first_chunk().expect("an entry begins with a hash");
+        let mut state = State::zeroed();
+        bytemuck::bytes_of_mut(&mut state)[..lanes.len()].copy_from_slice(lanes);
+        (u64::from_le_bytes(*hash), state)
     };
+    saved.as_chunks().0.iter().map(widen).collect()
+}
+
+pub(crate) fn load_trips_without_prefixes(bytes: &[u8]) -> Result<Trips, FormatError> {
     let batch = |(states, trails, episodes, declared): (bytes::Bytes, _, _, _)| Batch {
-        states: states.as_chunks().0.iter().map(widen).collect(),
+        states: unpacked_states::<68>(&states),
         trails,
         episodes,
         declared: without_prefixes(declared),
     };
     let (settings, batches): (_, Vec<_>) = format::decode(TRIPS_WITHOUT_PREFIXES, bytes)?;
+    Ok(Trips { settings, batches: batches.into_iter().map(batch).collect() })
+}
+
+pub(crate) fn load_unpacked_trips(bytes: &[u8]) -> Result<Trips, FormatError> {
+    let batch = |(states, trails, episodes, declared): (bytes::Bytes, _, _, _)| Batch {
+        states: unpacked_states::<72>(&states),
+        trails,
+        episodes,
+        declared,
+    };
+    let (settings, batches): (_, Vec<_>) = format::decode(UNPACKED_TRIPS, bytes)?;
     Ok(Trips { settings, batches: batches.into_iter().map(batch).collect() })
 }

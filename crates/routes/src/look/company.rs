@@ -8,8 +8,9 @@
 //! many say much, and the fleet speaks where the origin cannot. Surprise is that chance, in bits.
 
 use convoy_core::Point;
+use smallvec::SmallVec;
 
-use crate::model::{CELL_M, FLOWS_MAX, Flow, HABIT_TRIPS, Model, Posting, kind};
+use crate::model::{Around, CELL_M, FLOWS_MAX, Flow, HABIT_TRIPS, Model, Posting, kind};
 use crate::plane;
 
 /// The ranks, the sharpest first.
@@ -154,29 +155,33 @@ impl<'a> Company<'a> {
         let Way { origin, was_under_way, passed, fork: (fork, headings), destination } = self.way;
         let most = FLOWS_MAX;
         let at_origin = 1 << kind::START | if was_under_way { kind::DRIVING } else { 0 };
-        let at_fork = (fork, if headings == 0 { at_origin } else { headings });
-        let before = [(origin, 1 << kind::START), (origin, kind::DRIVING), (passed, kind::DRIVING)];
-        let bound_for =
-            destination.map(|to| (to, kind::DRIVING | 1 << kind::STAY | 1 << kind::FADE));
-        let mut flows = Vec::with_capacity(32);
-        self.model.lists(at_fork.0, at_fork.1, |list| {
+        let model = self.model;
+        let at_fork = (model.around(fork), if headings == 0 { at_origin } else { headings });
+        let mut flows = SmallVec::<[Flow; 64]>::new();
+        at_fork.0.lists(at_fork.1, |list| {
             self.is_sample |= list.len() > most;
             flows.extend(list.iter().take(most).map(|it| it.flow()));
         });
-        if self.is_sample {
-            for (point, kinds) in before.into_iter().chain(bound_for).chain(judged) {
-                self.model.postings(point, kinds, most, |it| flows.push(it.flow()));
-            }
-        }
-        flows.sort();
-        flows.dedup();
-        self.members =
-            Vec::from_iter(flows.into_iter().map(|flow| Member { flow, ..Member::default() }));
-        self.mark(at_fork, |it| &mut it.at_fork);
-        self.members.retain(|member| member.at_fork > 0);
-        if self.members.is_empty() {
+        self.members.clear();
+        if flows.is_empty() {
             return;
         }
+        let [origin, passed] = [origin, passed].map(|point| model.around(point));
+        let before = [(origin, 1 << kind::START), (origin, kind::DRIVING), (passed, kind::DRIVING)];
+        let arrivals = kind::DRIVING | 1 << kind::STAY | 1 << kind::FADE;
+        let bound_for = destination.map(|to| (model.around(to), arrivals));
+        if self.is_sample {
+            let judged = judged.map(|(point, kinds)| (model.around(point), kinds));
+            for (around, kinds) in before.into_iter().chain(bound_for).chain(judged) {
+                around
+                    .lists(kinds, |list| flows.extend(list.iter().take(most).map(|it| it.flow())));
+            }
+        }
+        flows.sort_unstable();
+        flows.dedup();
+        self.members.extend(flows.iter().map(|&flow| Member { flow, ..Member::default() }));
+        self.mark(at_fork, |it| &mut it.at_fork);
+        self.members.retain(|member| member.at_fork > 0);
         for (rank, place) in before.into_iter().enumerate() {
             self.mark(place, |it| &mut it.before[rank]);
         }
@@ -195,9 +200,13 @@ impl<'a> Company<'a> {
 
     /// Notes how many of each member's trips did one of some things by a point. Returns how many
     /// of all the fleet's did, or enough for a habit.
-    fn mark(&mut self, (point, kinds): (Point, u8), count: impl Fn(&mut Member) -> &mut u8) -> u32 {
+    fn mark(
+        &mut self,
+        (around, kinds): (Around, u8),
+        count: impl Fn(&mut Member) -> &mut u8,
+    ) -> u32 {
         let mut all = 0;
-        self.model.lists(point, kinds, |list| {
+        around.lists(kinds, |list| {
             all +=
                 list.iter().take(HABIT_TRIPS.into()).map(|it| u32::from(it.trips())).sum::<u32>();
             meet(&mut self.members, list, |member, trips| {
@@ -212,11 +221,15 @@ impl<'a> Company<'a> {
     /// silent, nothing is known of where its vehicle went next.
     pub fn excuse_ends(&mut self, to: Point) {
         self.ends_before = Some(to);
+        if self.members.is_empty() {
+            return;
+        }
         let (model, members, fork) = (self.model, &mut self.members, self.way.fork.0);
         let share = (1.5 * CELL_M / fork.distance_m(to) as f32).min(1.0);
         for point in [0.0, share, (2.0 * share).min(1.0)].map(|it| plane::towards(fork, to, it)) {
+            let around = model.around(point);
             for (kind, halves) in [(kind::STAY, 1), (kind::FADE, 2)] {
-                model.lists(point, 1 << kind, |list| {
+                around.lists(1 << kind, |list| {
                     meet(members, list, |it, trips| it.ended = it.ended.max(halves * trips));
                 });
             }
@@ -226,9 +239,13 @@ impl<'a> Company<'a> {
     /// Takes no notice of the trips that faded on the vehicle's own path from the fork, as the pieces of
     /// trips that are still under way do. Those of one flow may end in many cells.
     pub fn excuse_fades(&mut self, path: Vec<Point>) {
-        self.model.lists_along(&path, 1 << kind::FADE, |list| {
-            meet(&mut self.members, list, |it, trips| it.faded = it.faded.saturating_add(trips));
-        });
+        if !self.members.is_empty() {
+            self.model.lists_along(&path, 1 << kind::FADE, |list| {
+                meet(&mut self.members, list, |it, trips| {
+                    it.faded = it.faded.saturating_add(trips)
+                });
+            });
+        }
         self.path = path;
     }
 
@@ -238,10 +255,11 @@ impl<'a> Company<'a> {
             self.gather(Some((point, kinds)));
         }
         self.members.iter_mut().for_each(|member| (member.alike, member.reported) = (0, 0));
-        let mut all = self.mark((point, kinds), |it| &mut it.alike);
+        let around = self.model.around(point);
+        let mut all = self.mark((around, kinds), |it| &mut it.alike);
         if kinds & kind::DRIVING != 0 && self.members.iter().any(|it| it.alike == HABIT_TRIPS - 1) {
             all =
-                all.saturating_sub(self.mark((point, 1 << kind::REPORTED), |it| &mut it.reported));
+                all.saturating_sub(self.mark((around, 1 << kind::REPORTED), |it| &mut it.reported));
         }
         Verdict { at: point, ..self.weigh(all >= HABIT_TRIPS.into()) }
     }

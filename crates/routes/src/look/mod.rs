@@ -5,6 +5,7 @@
 //! fetches the vehicle's real fixes. `tracker` judges those, `route` the way and `pace`
 //! the time, `silence` a long gap and `stranded` a halt with no end, and `alert` speaks.
 
+mod ahead;
 mod alert;
 mod closure;
 mod company;
@@ -19,18 +20,19 @@ use std::cell::{Cell, OnceCell};
 use convoy_core::{Fix, Millis, Point, Settings, Slice};
 use convoy_detect::{Edition, track};
 
+pub(crate) use self::ahead::Needs;
 use self::alert::Ending;
 pub(crate) use self::alert::UNOBSERVED;
 pub(crate) use self::company::log2;
 pub use self::silence::LOST_MS_MAX;
-pub(crate) use self::tracker::Sighting;
+pub(crate) use self::tracker::{Sighting, still_parked};
 use crate::conditions::{Conditions, Stretch, Trouble, Votes, tide};
 use crate::knowledge::{Knowledge, round_slices};
 use crate::lesson::Report;
 use crate::model::{HABIT_TRIPS, Model, Stop, heading, headings, kind};
 use crate::plane;
 use crate::quota::Quota;
-use crate::trail::{Ends, Journey, Mark, Step, Trail};
+use crate::trail::{Ends, Journey, Mark, Steps, Trail};
 use crate::trips::state::{State, flag, note};
 use crate::trips::{Batch, Episodes, Fleet, Note};
 
@@ -128,7 +130,7 @@ impl<'a> Scene<'a> {
     }
 
     /// The steps that take a vehicle's trail to the slice's end, or `None` if it cannot hold them.
-    pub fn steps(&self, trail: &Trail, at: usize) -> Option<Vec<Step>> {
+    pub fn steps(&self, trail: &Trail, at: usize) -> Option<Steps> {
         let fixes = self.sound_fixes(at);
         let so_far = fixes.partition_point(|fix| fix.time_ms <= self.now_ms);
         trail.steps_through(&fixes[..so_far])

@@ -4,6 +4,7 @@
 //! not go its way, the `company` is asked, and gives a new guide unless it is surprised. Then the
 //! vehicle is a *suspect*, and is reported once real fixes bear that out with enough evidence.
 
+use std::cell::LazyCell;
 use std::cmp::Ordering;
 
 use convoy_core::{Fix, Millis, Point};
@@ -217,12 +218,12 @@ impl<'a> Look<'a> {
     /// quicker to find than a company.
     pub(super) fn own_flow(&self, at: Point, headings: u8) -> Option<(Flow, u8)> {
         let (model, mut best) = (self.scene.model, None);
-        let drives = |flow, point, kinds| model.find(flow, HABIT_TRIPS, point, kinds);
+        let (here, there) = (LazyCell::new(|| model.around(at)), self.destination);
         model.postings(self.state.origin, 1 << kind::START, FLOWS_MAX, |it| {
             if best.is_none_or(|(_, trips)| trips < it.trips())
                 && it.trips() >= HABIT_TRIPS
-                && drives(it.flow(), at, headings)
-                && self.destination.is_none_or(|to| drives(it.flow(), to, kind::DRIVING))
+                && here.find(it.flow(), HABIT_TRIPS, headings)
+                && there.is_none_or(|to| model.find(it.flow(), HABIT_TRIPS, to, kind::DRIVING))
             {
                 best = Some((it.flow(), it.trips()));
             }

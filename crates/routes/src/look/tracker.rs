@@ -10,7 +10,7 @@ use convoy_detect::track;
 
 use super::{DEPARTURE_M, Look, MOVE_M, Scene};
 use crate::plane;
-use crate::trips::state::flag;
+use crate::trips::state::{State, flag};
 
 /// A standing vehicle's segment is shorter than this, unless its tracker is very noisy.
 pub(super) const JITTER_M: f64 = 25.0;
@@ -27,6 +27,8 @@ const CREEP_MPS: f64 = 5.0;
 const BRAKING_LEG_MS: Millis = 20_000;
 /// Fixes this far apart leave some looks without a new one.
 pub(super) const SPARSE_MS: Millis = 36_000;
+/// A step of no more each way is plainly less than a move.
+const NO_MOVE_E7: u32 = (0.7 * MOVE_M as f64 / convoy_core::geo::METRES_PER_E7) as u32;
 /// A fix this near the line between its neighbours has been smoothed.
 const SMOOTH_M: f32 = 0.3;
 
@@ -77,6 +79,31 @@ impl Sighting {
     }
 }
 
+/// Notes whether a parked vehicle's tracker has pinned its position.
+#[inline]
+fn watch_pinning(state: &mut State, sighting: Sighting) {
+    // One look can agree by chance, and a stuck tracker can come unstuck in the yard.
+    let lead = state.streak.saturating_add_signed(if sighting.is_frozen { 1 } else { -1 });
+    state.streak = lead;
+    state.set(flag::PINS, lead > 0);
+    state.set(flag::JITTERS, lead == 0);
+}
+
+/// All that a look makes of a parked vehicle, if that is plainly where it was. Half of a fleet is.
+#[inline]
+pub(crate) fn still_parked(mut state: State, sighting: Sighting) -> Option<State> {
+    let anchor = state.anchor();
+    let off_e7 = anchor.lat_e7.abs_diff(sighting.point.lat_e7);
+    let off_e7 = off_e7.max(anchor.lon_e7.abs_diff(sighting.point.lon_e7));
+    if !state.is_at_rest() || off_e7 > NO_MOVE_E7 {
+        return None;
+    }
+    if sighting.is_short {
+        watch_pinning(&mut state, sighting);
+    }
+    Some(state)
+}
+
 impl Scene<'_> {
     /// A vehicle's cleaned view, or nothing if its tracker is not to be believed just now.
     pub(super) fn sound_fixes(&self, at: usize) -> Vec<Fix> {
@@ -96,12 +123,10 @@ impl Scene<'_> {
 
 /// Whether a tracker leaps back to the very same coordinates, as one with a stuck position does.
 fn keeps_returning(view: &[Fix]) -> bool {
-    /// A step of less each way is plainly too short.
-    const NO_LEAP_E7: u32 = (0.7 * MOVE_M as f64 / convoy_core::geo::METRES_PER_E7) as u32;
     let leap_m2 = f64::from(MOVE_M * MOVE_M);
     (2..view.len()).any(|at| {
         let (from, to) = (view[at - 1].point, view[at].point);
-        (from.lat_e7.abs_diff(to.lat_e7) | from.lon_e7.abs_diff(to.lon_e7)) > NO_LEAP_E7
+        (from.lat_e7.abs_diff(to.lat_e7) | from.lon_e7.abs_diff(to.lon_e7)) > NO_MOVE_E7
             && view[..at - 1].iter().fold(false, |is_old, earlier| is_old | (earlier.point == to))
             && to.distance_m2(from) > leap_m2
             // One wild fix beside a standing vehicle makes the same pattern, but only once.
@@ -141,12 +166,7 @@ impl Look<'_> {
             return None;
         }
         if is_parked && sighting.is_short && is_near(sighting.point, self.state.anchor()) {
-            // One look can agree by chance, and a stuck tracker can come unstuck in the yard.
-            let lead =
-                self.state.streak.saturating_add_signed(if sighting.is_frozen { 1 } else { -1 });
-            self.state.streak = lead;
-            self.state.set(flag::PINS, lead > 0);
-            self.state.set(flag::JITTERS, lead == 0);
+            watch_pinning(&mut self.state, sighting);
         }
         // Reckoning from the jitter of a standing tracker can throw it hundreds of metres. So if a
         // vehicle that was standing seems to move, and its latest fixes say that it has not, they win.

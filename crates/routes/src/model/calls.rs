@@ -4,14 +4,13 @@
 //! taught apart, by a stay that was seen or by a gap that only a stay explains. The tile of an origin
 //! lists its calls, and the tile of a place the silences that began there.
 
-use std::sync::Arc;
-
 use bytemuck::{Pod, Zeroable};
 use convoy_core::Point;
 use serde::{Deserialize, Serialize};
 
+use super::cell::{Posting, flow_of, kind, slot};
 use super::grid::Cell;
-use super::tile::{Posting, flow_of, kind, slot};
+use super::tile::Tile;
 use super::{Habits, Model};
 
 /// Stays this near each other are at one place.
@@ -46,6 +45,15 @@ pub(crate) struct Call {
     pub mps: f32,
 }
 
+impl Stop {
+    /// The point whose tile lists it.
+    pub fn listed_at(self) -> Point {
+        match self {
+            Self::Call { origin: at, .. } | Self::Silence(at) | Self::DroveOn(at) => at,
+        }
+    }
+}
+
 impl Call {
     pub fn trips(&self) -> u32 {
         self.posting.trips().into()
@@ -55,39 +63,40 @@ impl Call {
 impl Model {
     /// Learns a stop, unless no trip has been learned in the tile that would list it.
     pub(crate) fn learn_stop(&mut self, stop: Stop) {
-        let (cell, kind, place, mps) = match stop {
-            Stop::Call { origin, place, mps } => (Cell::of(origin), kind::STAY, place, mps),
-            Stop::Silence(place) | Stop::DroveOn(place) => {
-                (Cell::of(place), kind::FADE, place, 0.0)
-            }
+        let (kind, place, mps) = match stop {
+            Stop::Call { place, mps, .. } => (kind::STAY, place, mps),
+            Stop::Silence(place) | Stop::DroveOn(place) => (kind::FADE, place, 0.0),
         };
-        let Some(tile) = self.tiles.get_mut(&cell.tile).map(Arc::make_mut) else { return };
+        let cell = Cell::of(stop.listed_at());
+        let Some(tile) = self.tiles.get_mut(cell.tile) else { return };
         let mut posting = Posting::new(slot(cell.index, kind), flow_of([cell, Cell::of(place)]));
         posting.set_trips(1);
         let is_same = |call: &&mut Call| {
             call.posting.slot() == posting.slot() && call.place.distance_m(place) <= PLACE_M
         };
         let more = if matches!(stop, Stop::DroveOn(_)) { -1 } else { 1 };
-        self.bytes -= tile.bytes();
-        if let Some(call) = tile.calls.iter_mut().find(is_same) {
+        let mut calls = Vec::with_capacity(tile.calls().len() + 1);
+        calls.extend_from_slice(tile.calls());
+        if let Some(call) = calls.iter_mut().find(is_same) {
             call.posting.set_trips(call.trips().saturating_add_signed(more));
             call.mps = call.mps.max(mps);
-            tile.calls.retain(|call| call.trips() > 0);
+            calls.retain(|call| call.trips() > 0);
         } else if more > 0 {
-            tile.calls.reserve_exact(1);
-            tile.calls.push(Call { posting, place, mps });
-            if tile.calls.len() > TILE_CALLS_MAX {
-                let oldest = tile.calls.iter().position(|call| call.trips() == 1);
-                tile.calls.remove(oldest.expect("the new one has one trip"));
+            calls.push(Call { posting, place, mps });
+            if calls.len() > TILE_CALLS_MAX {
+                let oldest = calls.iter().position(|call| call.trips() == 1);
+                calls.remove(oldest.expect("the new one has one trip"));
             }
         }
+        self.bytes -= tile.bytes();
+        tile.set_calls(&calls);
         self.bytes += tile.bytes();
     }
 
     /// The calls of the trips from a point. A place may come several times.
     pub(crate) fn calls(&self, origin: Point) -> impl Iterator<Item = &Call> {
         Cell::around(origin).into_iter().flat_map(|cell| {
-            let calls = self.tiles.get(&cell.tile).into_iter().flat_map(|tile| &tile.calls);
+            let calls = self.tiles.get(cell.tile).into_iter().flat_map(Tile::calls);
             calls.filter(move |call| call.posting.slot() == slot(cell.index, kind::STAY))
         })
     }
@@ -103,11 +112,11 @@ impl Model {
     /// takes at least so many silences.
     pub(crate) fn silences_trackers(&self, place: Point, within_m: f64, trips_min: u32) -> bool {
         let beside = (0..9).map(|at| [at % 3 - 1, at / 3 - 1].map(|tiles| tiles * 1_024));
-        let tiles = beside.filter_map(|by| self.tiles.get(&Cell::beside(place, by).0.tile));
+        let tiles = beside.filter_map(|by| self.tiles.get(Cell::beside(place, by).0.tile));
         let is_here = |call: &&Call| {
             call.posting.slot() & 7 == kind::FADE && call.place.distance_m(place) <= within_m
         };
-        let silences = tiles.flat_map(|tile| &tile.calls).filter(is_here);
+        let silences = tiles.flat_map(Tile::calls).filter(is_here);
         silences.map(Call::trips).sum::<u32>() >= trips_min.max(SWITCHED_OFF_TRIPS)
     }
 }

@@ -27,16 +27,89 @@ fn squeeze(tile_row: i32) -> f64 {
     cos_lat(f64::from(tile_row) * f64::from(TILE_E7)) * (1.0 / CELL_E7 as f64)
 }
 
-impl Cell {
-    /// The cell of a point that is moved so far east and north, and where in that it lies. All are in
-    /// 256ths of a cell.
+/// The column of a point in a row of tiles that has such a [`squeeze`], in 256ths of a cell.
+#[inline]
+fn column_of(lon_e7: i32, squeeze: f64) -> i32 {
+    ((f64::from(lon_e7) + f64::from(LON_E7_MAX)) * squeeze * 256.0) as i32
+}
+
+#[inline]
+fn row_of(lat_e7: i32) -> i32 {
+    (i64::from(lat_e7) << 8).div_euclid(CELL_E7.into()) as i32
+}
+
+/// Locates the points of a path, which stays in one row of tiles for many of them.
+#[derive(Default)]
+pub(crate) struct Locator(Option<(i32, f64)>);
+
+impl Locator {
     #[inline]
-    pub fn beside(point: Point, [east, north]: [i32; 2]) -> (Self, [u8; 2]) {
-        let row = (i64::from(point.lat_e7) << 8).div_euclid(CELL_E7.into()) as i32 + north;
-        let east_e7 = f64::from(point.lon_e7) + f64::from(LON_E7_MAX);
-        let column = ((east_e7 * squeeze(row >> 10) * 256.0) as i32 + east).max(0);
+    pub fn locate(&mut self, Point { lat_e7, lon_e7 }: Point) -> (Cell, [u8; 2]) {
+        let row = row_of(lat_e7);
+        let (_, squeeze) = match self.0 {
+            Some(known @ (tile_row, _)) if tile_row == row >> 10 => known,
+            _ => *self.0.insert((row >> 10, squeeze(row >> 10))),
+        };
+        Site { row, column: column_of(lon_e7, squeeze), lon_e7 }.beside([0; 2])
+    }
+}
+
+/// A point on the grid, in 256ths of a cell. Finding its column takes a cosine, which the cells beside it share.
+#[derive(Clone, Copy)]
+pub(crate) struct Site {
+    row: i32,
+    column: i32,
+    lon_e7: i32,
+}
+
+impl Site {
+    #[inline]
+    pub fn of(Point { lat_e7, lon_e7 }: Point) -> Self {
+        let row = row_of(lat_e7);
+        Self { row, column: column_of(lon_e7, squeeze(row >> 10)), lon_e7 }
+    }
+
+    /// The cell that lies so far east and north, and where in it that is.
+    #[inline]
+    pub fn beside(self, [east, north]: [i32; 2]) -> (Cell, [u8; 2]) {
+        let row = self.row + north;
+        let is_in_row = row >> 10 == self.row >> 10;
+        let column =
+            if is_in_row { self.column } else { column_of(self.lon_e7, squeeze(row >> 10)) };
+        let column = (column + east).max(0);
         let tile = ((row >> 10) << 16 | column >> 10) as u32;
-        (Self { tile, index: (row >> 6 & 12 | column >> 8 & 3) as u8 }, [column as u8, row as u8])
+        (Cell { tile, index: (row >> 6 & 12 | column >> 8 & 3) as u8 }, [column as u8, row as u8])
+    }
+
+    /// The three cells that lie within half a cell of it, beside its own.
+    #[inline]
+    pub fn neighbours(self) -> [Cell; 3] {
+        let half = |at: i32| if (at as u8) < 128 { -128 } else { 128 };
+        let (east, north) = (half(self.column.max(0)), half(self.row));
+        [self.beside([east, 0]).0, self.beside([-east, north]).0, self.beside([east, north]).0]
+    }
+
+    /// Adds its own cell, and one of those for each other tile that they lie in.
+    #[inline]
+    pub fn add_one_cell_a_tile(self, cells: &mut Vec<Cell>) {
+        let (own, first) = (self.beside([0; 2]).0, cells.len());
+        cells.push(own);
+        let is_inner = |at: i32| (128..1_024 - 128).contains(&(at & 1_023));
+        if !is_inner(self.row) || !is_inner(self.column) {
+            for cell in self.neighbours() {
+                if cells[first..].iter().all(|it| it.tile != cell.tile) {
+                    cells.push(cell);
+                }
+            }
+        }
+    }
+}
+
+impl Cell {
+    /// [`Site::beside`] for one step from a point.
+    #[inline]
+    pub fn beside(point: Point, by: [i32; 2]) -> (Self, [u8; 2]) {
+        Site::of(point).beside(by)
     }
 
     #[inline]
@@ -65,10 +138,8 @@ impl Cell {
     /// tracker has moved by less is in one of them.
     #[inline]
     pub fn around(point: Point) -> [Self; 4] {
-        let (own, within) = Self::locate(point);
-        let [east, north] = within.map(|at| if at < 128 { -128 } else { 128 });
-        let [a, b, c] =
-            [[east, 0], [-east, north], [east, north]].map(|by| Self::beside(point, by).0);
+        let site = Site::of(point);
+        let (own, [a, b, c]) = (site.beside([0; 2]).0, site.neighbours());
         [own, a, b, c]
     }
 }

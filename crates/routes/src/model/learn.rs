@@ -1,11 +1,12 @@
 //! Turns a finished trip into visits to cells.
 
-use std::sync::Arc;
+use convoy_core::Millis;
 
 use super::Model;
-use super::grid::{CELL_M, Cell, TileId, across, heading, patch};
+use super::cell::{Visit, flow_of, kind, slot};
+use super::grid::{CELL_M, Cell, Locator, TileId, across, heading, patch};
 use super::pair::Passage;
-use super::tile::{Visit, flow_of, kind, slot};
+use super::tile::Tile;
 use crate::legacy::Rules;
 use crate::plane::{self, Spot};
 use crate::trail::{Ends, Journey, Mark};
@@ -22,89 +23,114 @@ const LEG_M_MAX: f32 = 2_500.0;
 /// A point of a trip.
 #[derive(Clone, Copy)]
 struct Sample {
-    cell: Cell,
-    visit: Visit,
-    across: i16,
-    /// From the trip's start.
-    spot: Spot,
+    tile: TileId,
+    slot: u8,
+    /// Where in its cell it lies.
+    within: [u8; 2],
     along_m: f32,
-    time_s: f32,
+    /// The index of its leg, and how far along that it lies.
+    leg: u32,
+    share: f32,
 }
 
-/// Points along a path, about [`SAMPLE_M`] apart.
-fn samples(marks: &[Mark]) -> Vec<Sample> {
-    let (mut samples, mut start, mut gone_m) = (Vec::with_capacity(6 * marks.len()), [0.0; 2], 0.0);
-    for leg in marks.windows(2) {
-        let offset = plane::spot(leg[0].point, leg[1].point);
-        let (length_m, end) =
-            (plane::length_m(offset), [start[0] + offset[0], start[1] + offset[1]]);
-        let [from_s, to_s] = [0, 1].map(|at| (leg[at].time_ms - marks[0].time_ms) as f32 / 1e3);
-        let steps = if length_m <= LEG_M_MAX { (length_m / SAMPLE_M) as u32 + 1 } else { 0 };
-        for share in (1..=steps).map(|step| step as f32 / steps as f32) {
-            let (cell, within) = Cell::locate(plane::towards(leg[0].point, leg[1].point, share));
-            samples.push(Sample {
-                cell,
-                visit: Visit {
-                    slot: slot(cell.index, heading(offset)),
-                    patches: patch(within),
-                    passage: None,
-                },
-                across: across(within.map(i32::from), offset, heading(offset)),
-                spot: plane::between(start, end, share),
-                along_m: gone_m + share * length_m,
-                time_s: from_s + share * (to_s - from_s),
-            });
+/// The way between two marks.
+struct Leg {
+    offset: Spot,
+    /// Both from the trip's start.
+    ends: [Spot; 2],
+    times_s: [f32; 2],
+}
+
+/// A path, as points about [`SAMPLE_M`] apart.
+struct Path {
+    legs: Vec<Leg>,
+    samples: Vec<Sample>,
+}
+
+impl Path {
+    fn new(marks: &[Mark]) -> Self {
+        let mut path = Self {
+            legs: Vec::with_capacity(marks.len()),
+            samples: Vec::with_capacity(6 * marks.len()),
+        };
+        let (mut locator, mut start, mut gone_m) = (Locator::default(), [0.0; 2], 0.0);
+        for (leg, two) in (0..).zip(marks.windows(2)) {
+            let offset = plane::spot(two[0].point, two[1].point);
+            let (length_m, heading) = (plane::length_m(offset), heading(offset));
+            let steps = if length_m <= LEG_M_MAX { (length_m / SAMPLE_M) as u32 + 1 } else { 0 };
+            path.samples.extend((1..steps + 1).map(|step| {
+                let share = step as f32 / steps as f32;
+                let point = plane::towards(two[0].point, two[1].point, share);
+                let (Cell { tile, index }, within) = locator.locate(point);
+                let along_m = gone_m + share * length_m;
+                Sample { tile, slot: slot(index, heading), within, along_m, leg, share }
+            }));
+            let end = [start[0] + offset[0], start[1] + offset[1]];
+            let times_s = [0, 1].map(|at| (two[at].time_ms - marks[0].time_ms) as f32 / 1e3);
+            path.legs.push(Leg { offset, ends: [start, end], times_s });
+            (start, gone_m) = (end, gone_m + length_m);
         }
-        (start, gone_m) = (end, gone_m + length_m);
+        path
     }
-    samples
+
+    /// Where and when a sample is, from the trip's start.
+    fn place(&self, sample: &Sample) -> (Spot, f32) {
+        let Leg { ends: [start, end], times_s: [from_s, to_s], .. } =
+            self.legs[sample.leg as usize];
+        (plane::between(start, end, sample.share), from_s + sample.share * (to_s - from_s))
+    }
+
+    /// How a trip that began at an instant drove the stretch between two samples.
+    fn passage(&self, start_ms: Millis, from: &Sample, to: &Sample) -> Passage {
+        let [(from_spot, from_s), (to_spot, to_s)] = [self.place(from), self.place(to)];
+        let chord_m = plane::distance_m(from_spot, to_spot);
+        Passage {
+            across: across(
+                to.within.map(i32::from),
+                self.legs[to.leg as usize].offset,
+                to.slot & 7,
+            ),
+            time_ms: start_ms + (to_s * 1e3) as i64,
+            took_s: (to_s - from_s) * STRETCH_M / chord_m.max(STRETCH_M / 4.0),
+        }
+    }
 }
 
-fn without_road(cell: Cell, kind: u8) -> (TileId, Visit) {
-    (cell.tile, Visit { slot: slot(cell.index, kind), patches: 0, passage: None })
+fn without_road(tile: TileId, index: u8, kind: u8) -> (TileId, Visit) {
+    (tile, Visit { slot: slot(index, kind), patches: 0, passage: None })
 }
 
-/// What a trip did in each cell, once, in order of tile.
-fn visits(marks: &[Mark], ends: Ends, is_timed: bool, rules: Rules) -> Vec<(TileId, Visit)> {
-    let samples = samples(marks);
+/// What a trip did in each cell, in the order in which it did so.
+fn visits(marks: &[Mark], ends: Ends, is_timed: bool) -> Vec<(TileId, Visit)> {
+    let path = Path::new(marks);
+    let samples = &path.samples;
     let Some(length_m) = samples.last().map(|last| last.along_m).filter(|&m| m >= TRIP_M_MIN)
     else {
         return Vec::new();
     };
     let (mut visits, mut back) = (Vec::with_capacity(samples.len()), 0);
-    for run in samples.chunk_by(|a, b| (a.cell, a.visit.slot) == (b.cell, b.visit.slot)) {
-        let to = run[run.len() / 2];
+    for run in samples.chunk_by(|a, b| (a.tile, a.slot) == (b.tile, b.slot)) {
+        let to = &run[run.len() / 2];
         while samples.get(back + 1).is_some_and(|next| next.along_m + STRETCH_M <= to.along_m) {
             back += 1;
         }
-        let (from, chord_m) = (samples[back], plane::distance_m(samples[back].spot, to.spot));
         let is_open_road =
             to.along_m >= YARD_M + STRETCH_M / 2.0 && to.along_m <= length_m - YARD_M / 2.0;
-        let took_s = (to.time_s - from.time_s) * STRETCH_M / chord_m.max(STRETCH_M / 4.0);
-        let time_ms = marks[0].time_ms + (to.time_s * 1e3) as i64;
         let passage =
-            (is_timed && is_open_road).then_some(Passage { across: to.across, time_ms, took_s });
-        let patches = run.iter().fold(0, |all, sample| all | sample.visit.patches);
-        visits.push((to.cell.tile, Visit { passage, patches, ..to.visit }));
+            (is_timed && is_open_road).then(|| path.passage(marks[0].time_ms, &samples[back], to));
+        let patches = run.iter().fold(0, |all, sample| all | patch(sample.within));
+        visits.push((to.tile, Visit { slot: to.slot, patches, passage }));
         if ends.was_reported() {
-            visits.push(without_road(to.cell, kind::REPORTED));
+            visits.push(without_road(to.tile, to.slot >> 3, kind::REPORTED));
         }
     }
     let start = (!ends.resumed()).then_some((marks[0], kind::START));
     let end = (marks[marks.len() - 1], if ends.stayed() { kind::STAY } else { kind::FADE });
     let unfinished = start.filter(|_| ends.goes_on()).map(|(mark, _)| (mark, kind::REPORTED));
     for (mark, kind) in [start, unfinished, Some(end)].into_iter().flatten() {
-        visits.push(without_road(Cell::of(mark.point), kind));
+        let cell = Cell::of(mark.point);
+        visits.push(without_road(cell.tile, cell.index, kind));
     }
-    visits.sort_by_key(|(tile, visit)| (*tile, visit.slot));
-    visits.dedup_by(|(tile, again), (first_tile, first)| {
-        let is_same = (*tile, again.slot) == (*first_tile, first.slot);
-        if is_same && rules.tell_streets_apart() {
-            // A winding road comes through a cell more than once.
-            first.patches |= again.patches;
-        }
-        is_same
-    });
     visits
 }
 
@@ -123,20 +149,32 @@ impl Model {
         rules: Rules,
         trips: u8,
     ) {
-        let visits = visits(marks, ends, is_timed, rules);
+        let visits = visits(marks, ends, is_timed);
         let flow = flow_of([marks[0], marks[marks.len() - 1]].map(|mark| Cell::of(mark.point)));
-        let by_tile = || visits.chunk_by(|a, b| a.0 == b.0);
-        self.prefetch_cells(by_tile().map(|it| Cell { tile: it[0].0, index: it[0].1.slot >> 3 }));
-        for visits in by_tile() {
-            let tile = Arc::make_mut(self.tiles.entry(visits[0].0).or_default());
-            self.bytes -= if tile.postings.is_empty() { 0 } else { tile.bytes() };
-            for &(_, visit) in visits {
-                if rules.tell_streets_apart() {
-                    tile.sort(visit);
+        // By tile, slot and time. The lowest 24 bits are an index: no trail has that many cells.
+        let key = |(at, (tile, visit)): (u64, &(TileId, Visit))| {
+            u64::from(*tile) << 32 | u64::from(visit.slot) << 24 | at
+        };
+        let mut order = Vec::from_iter((0..).zip(&visits).map(key));
+        order.sort_unstable();
+        let by_tile = || order.chunk_by(|a, b| a >> 32 == b >> 32);
+        let cell = |key: u64| Cell { tile: (key >> 32) as TileId, index: (key >> 24) as u8 >> 3 };
+        self.prefetch_cells(&Vec::from_iter(by_tile().map(|keys| cell(keys[0]))));
+        let mut in_tile = Vec::<Visit>::with_capacity(16);
+        for keys in by_tile() {
+            for (_, visit) in keys.iter().map(|key| visits[*key as usize & 0xff_ffff]) {
+                match in_tile.last_mut().filter(|first| first.slot == visit.slot) {
+                    // A winding road comes through a cell more than once.
+                    Some(first) if rules.tell_streets_apart() => first.patches |= visit.patches,
+                    Some(_) => {}
+                    None => in_tile.push(visit),
                 }
-                tile.add(visit, flow, trips);
             }
+            let tile = self.tiles.get_or_insert_with(cell(keys[0]).tile, Tile::default);
+            self.bytes -= if tile.postings().is_empty() { 0 } else { tile.bytes() };
+            tile.add(&in_tile, flow, trips, rules.tell_streets_apart());
             self.bytes += tile.bytes();
+            in_tile.clear();
         }
     }
 }

@@ -9,27 +9,30 @@
 //! versions and copied on write, and each stands alone, so the model can be cut up by area.
 
 mod calls;
+mod cell;
 mod grid;
 mod learn;
 mod pair;
 mod paths;
+mod table;
 mod tile;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use convoy_core::prefetch::{prefetch, prefetch_slice};
 use convoy_core::{Millis, Point};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 pub(crate) use self::calls::{Call, Stop};
+pub(crate) use self::cell::{FLOW_BITS, Flow, Posting, Usual, kind};
+use self::cell::{Road, slot};
 pub(crate) use self::grid::{CELL_M, heading, headings, opposite};
-use self::grid::{Cell, TileId, across, patch};
+use self::grid::{Cell, Site, TileId, across, patch};
 pub(crate) use self::learn::{STRETCH_M, YARD_M};
 use self::pair::{Pair, Passage};
-pub(crate) use self::tile::{FLOW_BITS, Flow, Posting, Usual, kind};
-use self::tile::{Tile, slot};
+use self::table::Table;
+use self::tile::Tile;
 use crate::format;
 use crate::plane::{self, Spot};
 
@@ -52,7 +55,7 @@ const NEARBY: [[i32; 2]; 4] = [[32, 32], [-32, -32], [32, -32], [-32, 32]];
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Model {
     #[serde(skip)]
-    tiles: FxHashMap<TileId, Arc<Tile>>,
+    tiles: Table,
     #[serde(skip)]
     bytes: usize,
     /// The day to which the counts have aged, once any trip has been learned.
@@ -71,7 +74,16 @@ pub(crate) struct Part {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Tiles(Vec<(TileId, Arc<Tile>)>);
+pub(crate) struct Tiles(Vec<(TileId, Ways)>);
+
+/// What the first release with tiles kept of each.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Ways {
+    #[serde(with = "format::plain")]
+    postings: Vec<Posting>,
+    #[serde(with = "format::plain")]
+    roads: Vec<Road>,
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Pairs(#[serde(with = "format::plain")] Vec<Pair>);
@@ -108,6 +120,29 @@ impl Habits {
     }
 }
 
+/// The cells within half a cell of a point, each as its tile and its index there. Those that have no
+/// tile are left out.
+#[derive(Clone, Copy)]
+pub(crate) struct Around<'a>([Option<(&'a Tile, u8)>; 4]);
+
+impl Around<'_> {
+    /// Calls `each` with the lists of postings for a set of kinds, each in order of flow.
+    #[inline]
+    pub fn lists(&self, kinds: u8, mut each: impl FnMut(&[Posting])) {
+        for (tile, index) in self.0.iter().flatten() {
+            tile.lists(*index, kinds, &mut each);
+        }
+    }
+
+    /// Whether so many of a flow's trips did one of some things there.
+    #[inline]
+    pub fn find(&self, flow: Flow, trips: u8, kinds: u8) -> bool {
+        self.0.iter().flatten().any(|&(tile, index)| {
+            kinds_in(tile.kinds(index, kinds)).any(|it| tile.trips(slot(index, it), flow) >= trips)
+        })
+    }
+}
+
 /// The kinds in a set.
 #[inline]
 fn kinds_in(mut set: u8) -> impl Iterator<Item = u8> {
@@ -131,23 +166,26 @@ impl Model {
 
     /// One of `count` shares of its tiles.
     pub(crate) fn part(&self, number: usize, count: usize) -> Part {
-        let tiles = self.tiles.iter().filter(|(id, _)| **id as usize % count == number);
-        let each = |(id, tile): (&TileId, &Arc<Tile>)| {
-            ((*id, tile.clone()), Pairs(tile.pairs.clone()), Calls(tile.calls.clone()))
+        let tiles = self.tiles.iter().filter(|(id, _)| *id as usize % count == number);
+        // In the table's own order, they would all go to one end of the table that they are loaded into.
+        let mut tiles = Vec::from_iter(tiles);
+        tiles.sort_unstable_by_key(|(id, _)| *id);
+        let each = |(id, tile): &(TileId, Tile)| {
+            let ways = Ways { postings: tile.postings().into(), roads: tile.roads() };
+            ((*id, ways), Pairs(tile.pairs().into()), Calls(tile.calls().into()))
         };
-        let (tiles, pairs, calls) = tiles.map(each).collect();
+        let (tiles, pairs, calls) = tiles.into_iter().map(each).collect();
         Part { tiles: Tiles(tiles), pairs, calls }
     }
 
-    pub(crate) fn add_part(&mut self, Part { tiles: Tiles(mut tiles), pairs, calls }: Part) {
-        for ((_, tile), Pairs(pairs)) in tiles.iter_mut().zip(pairs) {
-            Arc::make_mut(tile).pairs = pairs;
+    pub(crate) fn add_part(&mut self, Part { tiles: Tiles(tiles), pairs, calls }: Part) {
+        for (at, (id, Ways { postings, roads })) in tiles.into_iter().enumerate() {
+            let pairs = pairs.get(at).map_or(&[][..], |it| &it.0);
+            let calls = calls.get(at).map_or(&[][..], |it| &it.0);
+            let tile = Tile::new(&roads, pairs, &postings, calls);
+            self.bytes += tile.bytes();
+            self.tiles.get_or_insert_with(id, || tile);
         }
-        for ((_, tile), Calls(calls)) in tiles.iter_mut().zip(calls) {
-            Arc::make_mut(tile).calls = calls;
-        }
-        self.bytes += tiles.iter().map(|(_, tile)| tile.bytes()).sum::<usize>();
-        self.tiles.extend(tiles);
     }
 
     pub(crate) fn share(&self, number: usize, count: usize) -> Share {
@@ -156,8 +194,11 @@ impl Model {
 
     /// Puts another model's share in place of its own.
     pub(crate) fn replace(&mut self, Share { number, count, part, day }: Share) {
-        let own = self.tiles.extract_if(|id, _| *id as usize % count == number);
-        self.bytes -= own.map(|(_, tile)| tile.bytes()).sum::<usize>();
+        self.tiles.retain(|id, tile| {
+            let is_replaced = id as usize % count == number;
+            self.bytes -= if is_replaced { tile.bytes() } else { 0 };
+            !is_replaced
+        });
         self.add_part(part);
         self.day = day;
     }
@@ -168,33 +209,59 @@ impl Model {
             (std::mem::take(&mut from.tiles), std::mem::take(&mut from.bytes));
     }
 
+    /// Gives each cell its tile. Those that follow each other mostly have the same.
     #[inline]
-    fn lists_in(&self, cells: &[Cell], kinds: u8, mut each: impl FnMut(&[Posting])) {
-        for cell in cells {
-            if let Some(tile) = self.tiles.get(&cell.tile).filter(|_| kinds != 0) {
-                tile.lists(cell.index, kinds, &mut each);
+    fn with_tiles(
+        &self,
+        cells: impl IntoIterator<Item = Cell>,
+    ) -> impl Iterator<Item = (&Tile, u8)> {
+        let mut last = None;
+        cells.into_iter().filter_map(move |cell| {
+            if last.is_none_or(|(id, _)| id != cell.tile) {
+                last = Some((cell.tile, self.tiles.get(cell.tile)));
             }
+            Some((last?.1?, cell.index))
+        })
+    }
+
+    #[inline]
+    pub(crate) fn around(&self, point: Point) -> Around<'_> {
+        let mut around = Around([None; 4]);
+        for (place, found) in around.0.iter_mut().zip(self.with_tiles(Cell::around(point))) {
+            *place = Some(found);
+        }
+        around
+    }
+
+    /// [`Around::lists`] for a point.
+    #[inline]
+    pub(crate) fn lists(&self, point: Point, kinds: u8, each: impl FnMut(&[Posting])) {
+        if kinds != 0 {
+            self.around(point).lists(kinds, each);
         }
     }
 
-    /// Calls `each` with the lists of postings round a point for a set of kinds, each in order of flow.
-    #[inline]
-    pub(crate) fn lists(&self, point: Point, kinds: u8, each: impl FnMut(&[Posting])) {
-        self.lists_in(&Cell::around(point), kinds, each);
-    }
-
     /// The same for all points of a path, but for the ends of very long legs. No cell comes twice.
-    pub(crate) fn lists_along(&self, path: &[Point], kinds: u8, each: impl FnMut(&[Posting])) {
+    pub(crate) fn lists_along(&self, path: &[Point], kinds: u8, mut each: impl FnMut(&[Posting])) {
         const LEG_STEPS_MAX: usize = 32;
-        let points = path.windows(2).flat_map(|leg| {
+        let (mut cells, mut last) = (SmallVec::<[Cell; 32]>::new(), None);
+        for leg in path.windows(2) {
             let steps = (leg[0].distance_m(leg[1]) as f32 / (CELL_M / 2.0)) as u32 + 1;
-            let point = move |step| plane::towards(leg[0], leg[1], step as f32 / steps as f32);
-            (0..=steps).take(LEG_STEPS_MAX).map(point)
-        });
-        let mut cells = Vec::from_iter(points.flat_map(Cell::around));
+            for step in (0..=steps).take(LEG_STEPS_MAX) {
+                let point = plane::towards(leg[0], leg[1], step as f32 / steps as f32);
+                if last.replace(point) == Some(point) {
+                    continue;
+                }
+                for cell in Cell::around(point) {
+                    if !cells.iter().rev().take(8).any(|it| *it == cell) {
+                        cells.push(cell);
+                    }
+                }
+            }
+        }
         cells.sort_unstable();
         cells.dedup();
-        self.lists_in(&cells, kinds, each);
+        self.with_tiles(cells).for_each(|(tile, index)| tile.lists(index, kinds, &mut each));
     }
 
     /// Calls `each` with the postings of [`Self::lists`], at most so many of each. Flows are hashes, so
@@ -219,11 +286,12 @@ impl Model {
         look: impl Fn(&'a Tile, u8) -> Option<T>,
     ) -> Option<T> {
         let in_cell = |cell: Cell| {
-            let tile = self.tiles.get(&cell.tile)?;
-            kinds_in(kinds).find_map(|kind| look(tile, slot(cell.index, kind)))
+            let tile = self.tiles.get(cell.tile)?;
+            kinds_in(tile.kinds(cell.index, kinds))
+                .find_map(|kind| look(tile, slot(cell.index, kind)))
         };
-        in_cell(Cell::of(point))
-            .or_else(|| Cell::around(point).into_iter().skip(1).find_map(in_cell))
+        let site = Site::of(point);
+        in_cell(site.beside([0; 2]).0).or_else(|| site.neighbours().into_iter().find_map(in_cell))
     }
 
     /// Whether so many of a flow's trips did one of some things by a point.
@@ -250,9 +318,10 @@ impl Model {
     ) -> Option<Usual> {
         let nearest = heading(direction);
         let others = headings(direction) & !(1 << nearest);
+        let site = Site::of(point);
         let on_street = |by: [i32; 2]| {
-            let (cell, within) = Cell::beside(point, by);
-            let tile = self.tiles.get(&cell.tile)?;
+            let (cell, within) = site.beside(by);
+            let tile = self.tiles.get(cell.tile)?;
             std::iter::once(nearest).chain(kinds_in(others)).find_map(|heading| {
                 let slot = slot(cell.index, heading);
                 let road = tile.road(slot).filter(|road| road.patches & patch(within) != 0)?;
@@ -284,42 +353,40 @@ impl Model {
     /// Whether any trip has driven within 30 to 90 m of a point, with one of some headings or against it.
     pub(crate) fn is_street(&self, point: Point, headings: u8) -> bool {
         let headings = headings | opposite(headings);
+        let site = Site::of(point);
         NEARBY.into_iter().any(|by| {
-            let (cell, within) = Cell::beside(point, by);
-            let Some(tile) = self.tiles.get(&cell.tile) else { return false };
+            let (cell, within) = site.beside(by);
+            let Some(tile) = self.tiles.get(cell.tile) else { return false };
             let mut roads = kinds_in(headings).filter_map(|it| tile.road(slot(cell.index, it)));
             roads.any(|road| road.patches & patch(within) != 0)
         })
     }
 
-    /// Starts to load some points' cells. A large model is far from the processor, and a posting is
-    /// three dependent loads away. Taken in steps, those overlap.
-    pub(crate) fn prefetch(&self, points: impl Iterator<Item = Point>) {
-        self.prefetch_cells(points.map(Cell::of));
+    /// Loads the tiles round some points. One at a time, each would be a wait for the table and another
+    /// for the tile. Taken together, those waits overlap.
+    pub(crate) fn prefetch(&self, points: &[Point]) {
+        let mut cells = Vec::with_capacity(2 * points.len());
+        points.iter().for_each(|&point| Site::of(point).add_one_cell_a_tile(&mut cells));
+        self.prefetch_cells(&cells);
     }
 
-    fn prefetch_cells(&self, cells: impl Iterator<Item = Cell>) {
-        let tiles = cells.filter_map(|cell| Some((&**self.tiles.get(&cell.tile)?, cell.index)));
-        let tiles =
-            Vec::from_iter(tiles.inspect(|(tile, _)| prefetch_slice(std::slice::from_ref(*tile))));
-        for (Tile { postings, roads, .. }, index) in tiles {
-            prefetch_slice(roads);
-            // A binary search starts in the middle, and ends about where the cell's share lies.
-            for sixteenths in [8, 4, 12, usize::from(index), usize::from(index) + 1] {
-                prefetch(postings.as_ptr().wrapping_add(postings.len() * sixteenths / 16));
-            }
-        }
+    fn prefetch_cells(&self, cells: &[Cell]) {
+        cells.iter().for_each(|cell| self.tiles.prefetch(cell.tile));
+        let mut tiles = SmallVec::<[_; 128]>::from_iter(self.with_tiles(cells.iter().copied()));
+        tiles.iter().for_each(|(tile, _)| tile.prefetch());
+        tiles.retain(|(tile, _)| tile.is_large());
+        tiles.iter().for_each(|(tile, index)| tile.prefetch_near(*index));
     }
 
     fn recount(&mut self, trips: impl Fn(Posting) -> u8) {
         self.tiles.retain(|_, tile| {
-            let calls = tile.calls.iter().map(|call| &call.posting);
-            if tile.postings.iter().chain(calls).any(|&posting| trips(posting) != posting.trips()) {
+            let calls = tile.calls().iter().map(|call| &call.posting);
+            if tile.postings().iter().chain(calls).any(|&it| trips(it) != it.trips()) {
                 self.bytes -= tile.bytes();
-                Arc::make_mut(tile).recount(&trips);
-                self.bytes += if tile.postings.is_empty() { 0 } else { tile.bytes() };
+                *tile = tile.recounted(&trips);
+                self.bytes += if tile.postings().is_empty() { 0 } else { tile.bytes() };
             }
-            !tile.postings.is_empty()
+            !tile.postings().is_empty()
         });
     }
 

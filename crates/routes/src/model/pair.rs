@@ -8,7 +8,7 @@
 use bytemuck::{Pod, Zeroable};
 use convoy_core::Millis;
 
-use super::tile::{Road, Usual};
+use super::cell::{Road, Usual};
 
 /// Times that differ by this factor belong to different heaps.
 const APART_FACTOR: f32 = 1.3;

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use convoy_core::Point;
 
+use super::cell::{Flow, kind, slot};
 use super::grid::{Cell, headings, middle};
-use super::tile::{Flow, kind, slot};
 use super::{HABIT_TRIPS, Model, kinds_in};
 use crate::plane;
 
@@ -36,7 +36,7 @@ impl Iterator for Walk<'_> {
         let cells = probes.map(|by| Cell::beside(self.at, by).0);
         let roads = cells
             .filter(|cell| !self.taken.contains(cell))
-            .filter_map(|cell| Some((cell, self.model.tiles.get(&cell.tile)?)))
+            .filter_map(|cell| Some((cell, self.model.tiles.get(cell.tile)?)))
             .flat_map(|(cell, tile)| kinds_in(kind::DRIVING).map(move |it| (cell, tile, it)));
         let onward = roads.filter_map(|(cell, tile, heading)| {
             let slot = slot(cell.index, heading);

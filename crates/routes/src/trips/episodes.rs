@@ -1,13 +1,13 @@
 //! Sets a vehicle's episodes by what the feed says, where that and the shard have parted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use convoy_core::TripEventType::{PaceEnded, PaceStarted, RouteEnded, RouteStarted};
 use convoy_core::{Slice, TripEvent, hash_prefix};
 use serde::{Deserialize, Serialize};
 
 use super::state::{State, flag, note};
-use super::{Entry, Episodes, Trips, deal};
+use super::{Episodes, Trips, deal};
 use crate::look::{PAUSE_S, UNOBSERVED};
 
 /// A shard's episodes that are open in the feed.
@@ -62,15 +62,14 @@ impl Trips {
             (hash, usize::from(it.event_type == PaceStarted), it.since)
         };
         let mut lacking = BTreeSet::from_iter(starts.iter().map(key));
-        for batch in &mut self.batches {
+        let mut changed = vec![BTreeMap::new(); count];
+        for (batch, changed) in self.batches.iter_mut().zip(&mut changed) {
             batch.episodes.retain(|&hash, open| {
-                let Ok(index) = batch.states.binary_search_by_key(&hash, |it| it.0) else {
-                    return false;
-                };
+                let Some(index) = batch.states.find(hash) else { return false };
                 for (subject, since) in open.since.into_iter().enumerate() {
                     let Some(since) = since else { continue };
                     if !lacking.remove(&(hash, subject, since)) && since >= *known_from {
-                        let state = &mut batch.states[index].1;
+                        let state = changed.entry(hash).or_insert_with(|| batch.states.get(index));
                         let end = TripEvent {
                             vehicle: open.vehicle.clone(),
                             event_type: [RouteEnded, PaceEnded][subject],
@@ -88,17 +87,21 @@ impl Trips {
         }
         for start in starts.iter().filter(|it| lacking.contains(&key(it))) {
             let (hash, batch) = deal(start.vehicle.as_bytes(), count);
-            let batch = &mut self.batches[batch];
-            let index =
-                batch.states.binary_search_by_key(&hash, |it| it.0).unwrap_or_else(|index| {
+            let (batch, changed) = (&mut self.batches[batch], &mut changed[batch]);
+            let state = changed.entry(hash).or_insert_with(|| match batch.states.find(hash) {
+                Some(index) => batch.states.get(index),
+                None => {
                     let mut state = State::parked_at(start.place);
                     // It has been out of sight, so its pace from there is not judged.
                     (state.missed_s, state.prefix) =
                         (PAUSE_S + 1, hash_prefix(start.vehicle.as_bytes()));
-                    batch.states.insert(index, Entry(hash, state));
-                    index
-                });
-            enact(start, &mut batch.states[index].1, batch.episodes.entry(hash).or_default());
+                    state
+                }
+            });
+            enact(start, state, batch.episodes.entry(hash).or_default());
+        }
+        for (batch, changed) in self.batches.iter_mut().zip(changed) {
+            batch.states = std::mem::take(&mut batch.states).merged(changed.into_iter());
         }
     }
 }

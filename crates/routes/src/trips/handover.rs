@@ -5,14 +5,14 @@
 
 use convoy_core::HashRange;
 
-use super::{Batch, Declared, Entry, Trips};
+use super::{Batch, Declared, States, Trips};
 
 impl Trips {
     /// Whether every vehicle's prefix is known. Releases up to 0.5.0 kept none. Theirs are learned
     /// when the vehicle is next seen, or else end with the trip or the destination, within a day.
     pub fn can_release(&self) -> bool {
         self.batches.iter().all(|batch| {
-            batch.states.iter().all(|&Entry(_, state)| state.prefix != 0)
+            batch.states.iter().all(|(_, state)| state.prefix != 0)
                 && batch.declared.values().all(|it| it.prefix != 0)
         })
     }
@@ -20,14 +20,17 @@ impl Trips {
     /// Takes out the vehicles of a range, for [`Self::absorb`].
     pub fn release(&mut self, range: HashRange) -> Self {
         let split = |batch: &mut Batch| {
-            let leaves = |&mut Entry(_, state): &mut Entry| range.has_prefix(state.prefix);
-            let states = Vec::from_iter(batch.states.extract_if(.., leaves));
-            let has_left = |hash: &u64| states.binary_search_by_key(hash, |it| it.0).is_ok();
+            let side = |leaves: bool| {
+                let all = batch.states.iter();
+                States::from_iter(all.filter(|(_, state)| range.has_prefix(state.prefix) == leaves))
+            };
+            let states = side(true);
+            batch.states = side(false);
+            let has_left = |hash: &u64| states.find(*hash).is_some();
             let trails = batch.trails.extract_if(|hash, _| has_left(hash)).collect();
             let episodes = batch.episodes.extract_if(.., |hash, _| has_left(hash)).collect();
             let leaves = |_: &u64, it: &mut Declared| range.has_prefix(it.prefix);
             let declared = batch.declared.extract_if(.., leaves).collect();
-            batch.states.shrink_to_fit();
             batch.trails.shrink_to_fit();
             Batch { states, trails, episodes, declared }
         };
@@ -37,8 +40,7 @@ impl Trips {
     /// Takes in another shard's vehicles.
     pub fn absorb(&mut self, other: Self) {
         for (batch, mut more) in self.batches.iter_mut().zip(other.batches) {
-            batch.states.append(&mut more.states);
-            batch.states.sort_by_key(|entry| entry.0);
+            batch.states = std::mem::take(&mut batch.states).merged(more.states.iter());
             batch.trails.extend(more.trails);
             batch.episodes.append(&mut more.episodes);
             batch.declared.append(&mut more.declared);

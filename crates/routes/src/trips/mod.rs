@@ -10,11 +10,12 @@ mod destinations;
 mod episodes;
 mod handover;
 pub(crate) mod state;
+mod states;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::Zeroable;
 use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice, Vehicle};
 use convoy_detect::Edition;
 use convoy_detect::{Segments, Shard};
@@ -24,10 +25,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub use self::assessment::Assessment;
 pub use self::episodes::OpenEpisodes;
 use self::state::{State, note, read_number};
+pub(crate) use self::states::States;
 use crate::format::{self, FormatError};
 use crate::knowledge::round_slices;
 use crate::legacy;
-use crate::trail::{Step, Trail};
+use crate::trail::{Steps, Trail};
 
 /// A declared destination that is not reached in this long lapses.
 const DECLARATION_MS: Millis = 24 * 3_600_000;
@@ -43,6 +45,9 @@ pub trait Fleet {
     fn vehicle(&self, at: usize) -> &[u8];
     /// Its view for the slice, in time order, before any cleaning. Few vehicles are asked.
     fn view(&self, at: usize) -> Vec<Fix>;
+    fn view_len(&self, at: usize) -> usize {
+        self.view(at).len()
+    }
     /// That view, if it is known that all its steps are legs and that cleaning drops nothing. It only saves
     /// work: what is known depends on fixes after the close, so no result may.
     fn smooth_view(&self, _at: usize) -> Option<Vec<Fix>> {
@@ -56,11 +61,7 @@ pub trait Fleet {
         Edition::default()
     }
     /// A hint that these vehicles' views are about to be read.
-    fn expect_views(&self, _ats: impl Iterator<Item = usize> + Clone)
-    where
-        Self: Sized,
-    {
-    }
+    fn expect_views(&self, _ats: &[u32]) {}
 }
 
 /// A shard with its segments for the slice that it is about to detect.
@@ -115,8 +116,8 @@ impl Fleet for ShardFleet<'_> {
         self.shard.edition()
     }
 
-    fn expect_views(&self, ats: impl Iterator<Item = usize> + Clone) {
-        self.shard.prefetch_views(ats.map(|at| self.segments.keys()[at]));
+    fn expect_views(&self, ats: &[u32]) {
+        self.shard.prefetch_views(ats.iter().map(|&at| self.segments.keys()[at as usize]));
     }
 }
 
@@ -131,28 +132,23 @@ pub(crate) struct Episodes {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Note {
     TrailStarted(Trail),
-    TrailGrew(Vec<Step>),
+    TrailGrew(Steps),
     TrailEnded,
     Episodes(Episodes),
     /// It has stopped at its declared destination.
     Delivered,
 }
 
-/// A vehicle's hash and its state.
-#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
-#[repr(C, packed(4))]
-pub(crate) struct Entry(pub u64, pub State);
-
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Outcome {
+struct Outcome<N = (u32, Note)> {
     slice: Slice,
     /// The hashes of the new vehicles, in order. They count as following the batch's last.
     added: Vec<u64>,
     /// For each vehicle that changed: how many were skipped since the last, and its change.
     changes: bytes::Bytes,
     removed: Vec<u32>,
-    /// By index in the batch.
-    notes: Vec<(u32, Note)>,
+    /// Each has an index in the batch.
+    notes: Vec<N>,
 }
 
 /// A declared destination.
@@ -167,9 +163,7 @@ pub(crate) struct Declared {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Batch {
-    /// In order of hash.
-    #[serde(with = "format::plain")]
-    pub states: Vec<Entry>,
+    pub states: States,
     pub trails: rustc_hash::FxHashMap<u64, Trail>,
     pub episodes: BTreeMap<u64, Episodes>,
     /// See [`destinations`] for the keys.
@@ -200,9 +194,8 @@ impl Trips {
 
     /// Whether slices without segments change nothing, and so may be skipped.
     pub fn idle(&self) -> bool {
-        let mut states = self.batches.iter().flat_map(|batch| &batch.states);
-        states
-            .all(|&Entry(_, state)| state.lost_since_ms().is_some() && !state.is(note::UNOBSERVED))
+        let mut states = self.batches.iter().flat_map(|batch| batch.states.iter());
+        states.all(|(_, state)| state.lost_since_ms().is_some() && !state.is(note::UNOBSERVED))
     }
 
     /// Applies the outcome of the slice that follows the last one applied.
@@ -214,29 +207,11 @@ impl Trips {
             format::decode(format::OUTCOME, outcome).expect("an outcome is whole");
         let batch = self.batch_of(outcome.slice);
         let batch = &mut self.batches[batch];
-        if batch.states.capacity() < batch.states.len() + outcome.added.len() {
-            batch.states.reserve_exact(outcome.added.len() + batch.states.len() / 16);
-        }
-        batch.states.extend(outcome.added.iter().map(|&hash| Entry(hash, State::zeroed())));
-        let (mut changes, mut next) = (&outcome.changes[..], 0);
-        while !changes.is_empty() {
-            next += read_number(&mut changes) as usize + 1;
-            batch.states[next - 1].1.read_change(&mut changes);
-        }
+        let states = outcome.applied_to(&batch.states);
         batch.take_notes(outcome.notes.into_iter());
+        batch.states = states;
         if batch.trails.len() < batch.trails.capacity() / 4 {
             batch.trails.shrink_to(2 * batch.trails.len());
-        }
-        if !outcome.removed.is_empty() {
-            let (mut removed, mut index) = (outcome.removed.iter().peekable(), 0);
-            batch.states.retain(|_| {
-                index += 1;
-                removed.next_if_eq(&&(index - 1)).is_none()
-            });
-        }
-        if !outcome.added.is_empty() {
-            // Two sorted runs, which the stable sort merges in one pass.
-            batch.states.sort_by_key(|entry| entry.0);
         }
         batch.declared.retain(|_, it| !has_lapsed(&self.settings, it.from, outcome.slice));
     }
@@ -249,8 +224,54 @@ impl Trips {
         match bytes.first() {
             Some(&legacy::SHORT_TRIPS) => legacy::load_trips(bytes),
             Some(&legacy::TRIPS_WITHOUT_PREFIXES) => legacy::load_trips_without_prefixes(bytes),
+            Some(&legacy::UNPACKED_TRIPS) => legacy::load_unpacked_trips(bytes),
             _ => format::decode(format::TRIPS, bytes),
         }
+    }
+}
+
+impl Outcome {
+    /// A batch's states after it.
+    fn applied_to(&self, before: &States) -> States {
+        let (mut reader, mut changes) = (before.reader(), &self.changes[..]);
+        let next_index = |changes: &mut &[u8], from: usize| match changes.is_empty() {
+            true => usize::MAX,
+            false => from + read_number(changes) as usize,
+        };
+        let mut changed = next_index(&mut changes, 0);
+        let (mut kept, mut removed) = (before.successor(0), self.removed.iter().peekable());
+        let mut next = 0;
+        loop {
+            let gone = removed.peek().map_or(usize::MAX, |&&index| index as usize);
+            let index = changed.min(gone).min(before.len());
+            kept.copy(&mut reader, next..index);
+            if index == before.len() {
+                break;
+            }
+            next = index + 1;
+            if index == gone {
+                removed.next();
+            } else {
+                let mut state = reader.read(index);
+                state.read_change(&mut changes);
+                kept.push(before.hashes()[index], state);
+                changed = next_index(&mut changes, next);
+            }
+        }
+        let mut newcomers = Vec::with_capacity(self.added.len());
+        for (index, &hash) in (before.len()..).zip(&self.added) {
+            let mut state = State::zeroed();
+            if index == changed {
+                state.read_change(&mut changes);
+                changed = next_index(&mut changes, index + 1);
+            }
+            newcomers.push((hash, state));
+        }
+        assert!(
+            changed == usize::MAX && removed.peek().is_none(),
+            "the outcome is for other states"
+        );
+        kept.finish().merged(newcomers.into_iter())
     }
 }
 
@@ -263,7 +284,7 @@ impl Batch {
         let mut some = Vec::with_capacity(PREFETCH_TRAILS);
         loop {
             let next = notes.by_ref().take(PREFETCH_TRAILS);
-            some.extend(next.map(|(index, note)| (self.states[index as usize].0, note)));
+            some.extend(next.map(|(index, note)| (self.states.hashes()[index as usize], note)));
             if some.is_empty() {
                 return;
             }

@@ -10,6 +10,7 @@ use crate::model::{FLOW_BITS, Flow, HABIT_TRIPS, Model};
 const ANCHOR_SHIFT: u32 = 10;
 const LANES: usize = size_of::<State>() / 2;
 type Lanes = [u16; LANES];
+pub(super) const WORDS: usize = LANES / 2;
 
 /// Tells a state from one that an earlier release left.
 const CURRENT: u16 = 1 << 15;
@@ -70,6 +71,34 @@ pub(crate) struct State {
     passed: [Nearby; 2],
     /// Its vehicle's [`convoy_core::hash_prefix`], or 0 if only an earlier release has seen that.
     pub prefix: u32,
+}
+
+/// A state, arranged so that few of its words are not zero: what every vehicle has, what a trip has, and
+/// what few have.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Arranged {
+    low: Nearby,
+    flags: u16,
+    high: [i8; 2],
+    prefix: u32,
+    headings: u16,
+    still_s: u16,
+    guide: u32,
+    fork: Nearby,
+    origin: Point,
+    passed: [Nearby; 2],
+    run: Run,
+    missed_s: u16,
+    streak: u16,
+    retreat_m: u16,
+    uncharted_m: u16,
+    return_looks: u8,
+    excused: u8,
+    bound_for: u16,
+    /// How the anchor's high lanes differ from `high`, and the version from [`CURRENT`].
+    higher: [u8; 2],
+    version: u16,
 }
 
 /// The bits of [`State::flags`]. The lowest two are the heading.
@@ -139,6 +168,15 @@ impl State {
         let mut state = Self { version: CURRENT, ..Self::zeroed() };
         state.set_anchor(anchor);
         state
+    }
+
+    /// Whether this release has made it, and it has no trip and nothing to tell.
+    #[inline]
+    pub fn is_at_rest(&self) -> bool {
+        self.version == CURRENT
+            && self.flags & (flag::TRAVELLING | flag::RESTED) == flag::RESTED
+            && self.missed_s == 0
+            && !self.is(note::LOST | note::UNOBSERVED)
     }
 
     /// A state that an earlier release left keeps its trip and its alerts, and finds its company anew.
@@ -266,6 +304,58 @@ impl State {
         (self.flags & flag::HEADING) as u8
     }
 
+    #[inline]
+    pub(super) fn to_words(self) -> [u32; WORDS] {
+        bytemuck::cast(Arranged {
+            low: self.low,
+            flags: self.flags,
+            high: self.high.map(|lane| lane as i8),
+            prefix: self.prefix,
+            headings: self.headings,
+            still_s: self.still_s,
+            guide: self.guide,
+            fork: self.fork,
+            origin: self.origin,
+            passed: self.passed,
+            run: self.run,
+            missed_s: self.missed_s,
+            streak: self.streak,
+            retreat_m: self.retreat_m,
+            uncharted_m: self.uncharted_m,
+            return_looks: self.return_looks,
+            excused: self.excused,
+            bound_for: self.bound_for,
+            higher: self.high.map(|lane| ((lane ^ lane as i8 as u16) >> 8) as u8),
+            version: self.version ^ CURRENT,
+        })
+    }
+
+    #[inline]
+    pub(super) fn from_words(words: [u32; WORDS]) -> Self {
+        let it: Arranged = bytemuck::cast(words);
+        Self {
+            low: it.low,
+            headings: it.headings,
+            flags: it.flags,
+            guide: it.guide,
+            still_s: it.still_s,
+            missed_s: it.missed_s,
+            fork: it.fork,
+            retreat_m: it.retreat_m,
+            streak: it.streak,
+            return_looks: it.return_looks,
+            excused: it.excused,
+            bound_for: it.bound_for,
+            uncharted_m: it.uncharted_m,
+            high: [0, 1].map(|at| it.high[at] as u16 ^ u16::from(it.higher[at]) << 8),
+            version: it.version ^ CURRENT,
+            origin: it.origin,
+            run: it.run,
+            passed: it.passed,
+            prefix: it.prefix,
+        }
+    }
+
     /// Appends a mask of the lanes that differ in `new`, and then each difference.
     pub fn write_change(&self, new: &Self, out: &mut Vec<u8>) {
         let (old, new) = (bytemuck::cast::<_, Lanes>(*self), bytemuck::cast::<_, Lanes>(*new));
@@ -290,15 +380,26 @@ impl State {
     }
 }
 
+/// Reads a number of seven bits to a byte, the lowest first, as postcard writes it.
 #[inline]
 pub(super) fn read_number(input: &mut &[u8]) -> u32 {
-    let (number, rest) = postcard::take_from_bytes(input).expect("an outcome is whole");
-    *input = rest;
-    number
+    let (mut number, mut shift) = (0, 0);
+    loop {
+        let byte = *input.split_off_first().expect("an outcome is whole");
+        number |= u32::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return number;
+        }
+        shift += 7;
+    }
 }
 
-/// Appends what [`read_number`] reads.
+/// Appends what [`read_number`] reads. Through postcard, that took a twentieth of all scoring.
 #[inline]
-pub(super) fn write_number(number: u32, out: &mut Vec<u8>) {
-    *out = postcard::to_extend(&number, std::mem::take(out)).expect("a vector takes any length");
+pub(super) fn write_number(mut number: u32, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
 }

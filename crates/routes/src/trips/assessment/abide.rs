@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use convoy_core::{TripEvent, TripEventType};
 
-use super::{Assessment, Looked};
+use super::Assessment;
 use crate::knowledge::Knowledge;
 use crate::trips::episodes::enact;
 use crate::trips::{Note, Trips, deal};
@@ -50,17 +50,16 @@ impl Trips {
             due.records = None;
         }
         for hash in differing {
-            let Ok(index) = batch.states.binary_search_by_key(&hash, |entry| entry.0) else {
-                continue;
-            };
-            let mut state = { batch.states[index].1 }.upgraded(knowledge.model());
+            let Some(index) = batch.states.find(hash) else { continue };
+            let old = batch.states.get(index);
+            let mut state = old.upgraded(knowledge.model());
             let mut open = batch.episodes.get(&hash).cloned().unwrap_or_default();
             for &event in published.get(&hash).into_iter().flatten() {
                 enact(event, &mut state, &mut open);
                 assessment.events.push((hash, event.clone()));
             }
             assessment.notes.push((index as u32, Note::Episodes(open)));
-            assessment.count(index, Looked { state: Some(state), ..Looked::default() });
+            assessment.note(index as u32, &old, Some(state), 0);
         }
     }
 }

@@ -56,7 +56,7 @@ impl Trips {
             let viewed = read_number(&mut input).checked_sub(1);
             let hash = u64::from_le_bytes(read_bytes(&mut input));
             let end = Sighting::from_bytes(read_bytes(&mut input));
-            Due { hash, key: keys[at as usize], at, end, viewed, records: None }
+            Due { hash, at, end, viewed, records: None }
         }));
         let looked = vec![Looked::default(); self.batches[self.batch_of(slice)].states.len()];
         Assessment { slice, keys, due, looked, events, is_brief: true, ..Assessment::default() }

@@ -8,32 +8,31 @@
 
 mod abide;
 mod brief;
+mod outcome;
 
-use bytemuck::Zeroable;
-use convoy_core::prefetch::prefetch_slice;
+use convoy_core::prefetch::load_together;
 use convoy_core::{Slice, TripEvent, hash_prefix};
+use smallvec::SmallVec;
 
-use super::state::{State, flag, note, write_number};
-use super::{Batch, Declared, Entry, Fleet, Note, Outcome, Trips, deal, has_lapsed};
+use super::state::{State, flag, note};
+use super::{Batch, Fleet, Note, Trips, deal, has_lapsed};
 use crate::conditions::{Stretch, Votes};
-use crate::format;
 use crate::knowledge::Knowledge;
 use crate::lesson::{Census, Lesson, Report};
-use crate::look::{Look, Scene, Sighting};
+use crate::look::{Look, Needs, Scene, Sighting, still_parked};
 use crate::model::Stop;
 use crate::quota::Reach;
 use crate::trail::Journey;
 
-/// So many vehicles' routes are loaded together.
-const PREFETCH_STATES: usize = 64;
-/// And so many recorders' views.
+/// What so many looks read is loaded together.
+const PREFETCH_LOOKS: usize = 64;
+/// And so many views that are read alone.
 const PREFETCH_VIEWS: usize = 32;
 
 /// A vehicle of the slice's batch that has a segment.
 #[derive(Clone, Copy)]
 struct Due {
     hash: u64,
-    key: u32,
     /// The index of its segment.
     at: u32,
     /// All that a look reads of that segment.
@@ -44,15 +43,34 @@ struct Due {
     records: Option<u32>,
 }
 
+/// The bits of [`Looked::marks`].
+mod mark {
+    /// It is not forgotten. It is present too, unless its trip is lost.
+    pub const KEPT: u8 = 1;
+    pub const PRESENT: u8 = 1 << 1;
+    /// As the census counts it.
+    pub const TRAVELLING: u8 = 1 << 2;
+    pub const SCORABLE: u8 = 1 << 3;
+    pub const HABITUAL: u8 = 1 << 4;
+}
+
 /// What a look made of a vehicle that the shard already had.
 #[derive(Clone, Copy, Default)]
 struct Looked {
-    /// `None` if it is to be forgotten.
-    state: Option<State>,
-    travelling: bool,
-    scorable: bool,
-    habitual: bool,
+    /// Where the change to its state begins among the assessment's, and how long it is.
+    change_at: u32,
+    change_bytes: u8,
+    marks: u8,
 }
+
+impl Looked {
+    fn has(self, mark: u8) -> bool {
+        self.marks & mark != 0
+    }
+}
+
+/// A vehicle to look at: its index in the batch, and among those due if it is.
+type Turn = (u32, Option<u32>);
 
 #[derive(Default)]
 pub struct Assessment {
@@ -62,6 +80,8 @@ pub struct Assessment {
     due: Vec<Due>,
     /// Aligned with the batch's states.
     looked: Vec<Looked>,
+    /// As [`State::write_change`] has them. A second look at a vehicle adds another.
+    changes: Vec<u8>,
     newcomers: Vec<(u64, State)>,
     events: Vec<(u64, TripEvent)>,
     votes: Vec<(u64, (Stretch, Votes))>,
@@ -69,10 +89,7 @@ pub struct Assessment {
     stops: Vec<(u64, Stop)>,
     /// By index in the batch.
     notes: Vec<(u32, Note)>,
-    /// Its count of vehicles leaves out the newcomers.
-    census: Census,
-    habitual_looks: u64,
-    lost: u64,
+    declared: u64,
     reach: Reach,
     /// Whether it began as another copy's brief, and so can give only the events.
     is_brief: bool,
@@ -105,56 +122,41 @@ impl Trips {
         }
         let mut pass = Pass::new(self, slice, fleet, knowledge);
         let batch = pass.batch;
-        let mut due = Vec::with_capacity(fleet.keys().len() / self.batches.len() * 9 / 8);
+        let mut due = Vec::with_capacity(fleet.keys().len() / self.batches.len() * 17 / 16);
         due.extend((0..fleet.keys().len()).filter_map(|at| self.due(slice, fleet, at)));
-        let mut order: Vec<_> = due.iter().zip(0u32..).map(|(due, at)| (due.hash, at)).collect();
+        let mut order = Vec::from_iter(due.iter().zip(0u32..).map(|(due, at)| (due.hash, at)));
         order.sort_unstable_by_key(|(hash, _)| *hash);
         order.dedup_by_key(|(hash, _)| *hash);
 
         let mut assessment = Assessment {
             slice,
             keys: fleet.keys().to_vec(),
+            due,
             looked: vec![Looked::default(); batch.states.len()],
-            census: Census { declared: batch.declared.len() as u64, ..Census::default() },
+            changes: Vec::with_capacity(8 * batch.states.len()),
+            declared: batch.declared.len() as u64,
             reach: Reach::of(&self.settings),
             ..Assessment::default()
         };
-        let (mut order, mut declared) =
-            (order.iter().copied().peekable(), batch.declared.iter().peekable());
-        for (index, &Entry(hash, _)) in batch.states.iter().enumerate() {
-            if index.is_multiple_of(PREFETCH_STATES) {
-                let next = order.clone().take(PREFETCH_STATES);
-                next.clone().for_each(|(_, at)| prefetch_slice(&due[at as usize..][..1]));
-                let moving = next.map(|(_, at)| due[at as usize].end).filter(|end| !end.is_short);
-                knowledge.model().prefetch(moving.map(|end| end.point));
+        let (mut order, mut newcomers) = (order.into_iter().peekable(), Vec::new());
+        let turns = (0..).zip(batch.states.hashes()).map(|(index, &hash)| {
+            while let Some((_, due)) = order.next_if(|(of, _)| *of < hash) {
+                newcomers.push(due);
             }
-            while let Some((_, at)) = order.next_if(|(of, _)| *of < hash) {
-                assessment.welcome(&pass, &mut due[at as usize]);
-            }
-            let keys = super::destinations::keys(hash);
-            while declared.next_if(|(of, _)| *of < keys.start()).is_some() {}
-            let seen = order.next_if(|(of, _)| *of == hash).map(|(_, at)| &mut due[at as usize]);
-            let declared =
-                declared.next_if(|(of, _)| keys.contains(of)).map(|(_, declared)| declared);
-            assessment.look(&mut pass, index, seen, declared);
-        }
-        order.for_each(|(_, at)| assessment.welcome(&pass, &mut due[at as usize]));
-        assessment.due = due;
+            (index, order.next_if(|(of, _)| *of == hash).map(|(_, due)| due))
+        });
+        assessment.look_at(&mut pass, turns);
+        newcomers.extend(order.map(|(_, due)| due));
+        assessment.welcome(&pass, &newcomers);
         assessment
     }
 
     #[inline]
     fn due(&self, slice: Slice, fleet: &impl Fleet, at: usize) -> Option<Due> {
         let (hash, batch) = deal(fleet.vehicle(at), self.batches.len());
-        let (key, end) = (fleet.keys()[at], end_of(fleet, at));
-        (batch == self.batch_of(slice)).then_some(Due {
-            hash,
-            key,
-            at: at as u32,
-            end,
-            viewed: None,
-            records: None,
-        })
+        let due =
+            || Due { hash, at: at as u32, end: end_of(fleet, at), viewed: None, records: None };
+        (batch == self.batch_of(slice)).then(due)
     }
 
     /// Makes an earlier assessment equal to a fresh one, by looking again only at the vehicles
@@ -170,24 +172,54 @@ impl Trips {
         stale.sort_unstable();
         stale.dedup_by_key(|(hash, _)| *hash);
         let mut pass = Pass::new(self, earlier.slice, fleet, knowledge);
-        let (batch, mut due) = (pass.batch, std::mem::take(&mut earlier.due));
+        let batch = pass.batch;
         earlier
             .take_back(batch, |hash| stale.binary_search_by_key(&hash, |(hash, _)| *hash).is_ok());
-        for &(hash, at) in &stale {
-            let seen = at.map(|at| &mut due[at]);
-            match (batch.states.binary_search_by_key(&hash, |entry| entry.0), seen) {
-                (Ok(index), seen) => earlier.look(&mut pass, index, seen, batch.destination(hash)),
-                (Err(_), Some(seen)) => earlier.welcome(&pass, seen),
-                (Err(_), None) => {}
-            }
-        }
-        earlier.due = due;
+        let mut newcomers = Vec::new();
+        let turns = stale.iter().filter_map(|&(hash, due)| {
+            let index = batch.states.find(hash);
+            newcomers.extend(due.filter(|_| index.is_none()));
+            Some((index? as u32, due))
+        });
+        earlier.look_at(&mut pass, turns);
+        earlier.welcome(&pass, &newcomers);
     }
 
     /// Brings the lists of keys and of vehicles due up to date. Returns the vehicles whose looks no
     /// longer stand, each with its index among those due, if it still is.
-    fn restock(&self, earlier: &mut Assessment, fleet: &impl Fleet) -> Vec<(u64, Option<usize>)> {
-        let (mut stale, mut due) = (Vec::new(), Vec::with_capacity(earlier.due.len() + 64));
+    fn restock(&self, earlier: &mut Assessment, fleet: &impl Fleet) -> Vec<(u64, Option<u32>)> {
+        let mut stale = Vec::new();
+        if earlier.keys != fleet.keys() {
+            self.match_keys(earlier, fleet, &mut stale);
+        }
+        let mut viewers = Vec::new();
+        for (index, due) in (0..).zip(&mut earlier.due) {
+            let end = end_of(fleet, due.at as usize);
+            if std::mem::replace(&mut due.end, end) != end {
+                stale.push((due.hash, Some(index)));
+            } else if due.viewed.is_some() {
+                viewers.push(index);
+            }
+        }
+        for some in viewers.chunks(PREFETCH_VIEWS) {
+            let due = |index: &u32| earlier.due[*index as usize];
+            fleet.expect_views(&Vec::from_iter(some.iter().map(|index| due(index).at)));
+            let has_grown = |index: &&u32| {
+                due(index).viewed != Some(fleet.view_len(due(index).at as usize) as u32)
+            };
+            stale.extend(some.iter().filter(has_grown).map(|it| (due(it).hash, Some(*it))));
+        }
+        stale
+    }
+
+    /// Takes in the vehicles that have gained a segment, and drops those that have lost theirs.
+    fn match_keys(
+        &self,
+        earlier: &mut Assessment,
+        fleet: &impl Fleet,
+        stale: &mut Vec<(u64, Option<u32>)>,
+    ) {
+        let mut due = Vec::with_capacity(earlier.due.len() + 64);
         let (keys, mut known) = (fleet.keys(), &earlier.keys[..]);
         let (mut before, mut at) = (earlier.due.iter().peekable(), 0);
         while at < keys.len() {
@@ -195,86 +227,24 @@ impl Trips {
             let same = keys[at..].iter().zip(known).take_while(|(a, b)| a == b).count();
             if same == 0 {
                 let fresh = self.due(earlier.slice, fleet, at);
-                stale.extend(fresh.map(|fresh| (fresh.hash, Some(due.len()))));
+                stale.extend(fresh.map(|fresh| (fresh.hash, Some(due.len() as u32))));
                 due.extend(fresh);
                 at += 1;
                 continue;
             }
             // In a run of the same keys, every index has moved alike.
             let run_start = earlier.keys.len() - known.len();
-            while let Some(old) = before.next_if(|old| old.key <= keys[at + same - 1]) {
-                let Some(offset) = (old.at as usize).checked_sub(run_start) else {
-                    stale.push((old.hash, None));
-                    continue;
-                };
-                let (now, end) = (at + offset, end_of(fleet, at + offset));
-                if end != old.end || old.viewed.is_some_and(|n| n as usize != fleet.view(now).len())
-                {
-                    stale.push((old.hash, Some(due.len())));
+            while let Some(old) = before.next_if(|old| (old.at as usize) < run_start + same) {
+                match (old.at as usize).checked_sub(run_start) {
+                    Some(offset) => due.push(Due { at: (at + offset) as u32, ..*old }),
+                    None => stale.push((old.hash, None)),
                 }
-                due.push(Due { at: now as u32, end, ..*old });
             }
             (at, known) = (at + same, &known[same..]);
         }
         stale.extend(before.map(|old| (old.hash, None)));
         earlier.due = due;
         keys.clone_into(&mut earlier.keys);
-        stale
-    }
-
-    /// The bytes for [`Self::advance`] on every copy, from an assessment of the sealed slice.
-    pub fn outcome(
-        &self,
-        assessment: &Assessment,
-        fleet: &impl Fleet,
-        knowledge: &Knowledge,
-    ) -> Vec<u8> {
-        assert!(!assessment.is_brief, "a brief has no outcome");
-        let Pass { batch: Batch { states, trails, .. }, scene, .. } =
-            Pass::new(self, assessment.slice, fleet, knowledge);
-        let (mut looked, mut notes) = (assessment.looked.clone(), assessment.notes.clone());
-        let recorder =
-            |due: &Due| due.records.map(|index| (due.at as usize, index, &trails[&due.hash]));
-        let recorders: Vec<_> = assessment.due.iter().filter_map(recorder).collect();
-        for (done, &(at, index, trail)) in recorders.iter().enumerate() {
-            if done.is_multiple_of(PREFETCH_VIEWS) {
-                let next = recorders[done..].iter().take(PREFETCH_VIEWS);
-                next.clone().for_each(|(_, _, trail)| prefetch_slice(std::slice::from_ref(*trail)));
-                fleet.expect_views(next.map(|(at, ..)| *at));
-            }
-            match scene.steps(trail, at) {
-                Some(steps) if steps.is_empty() => {}
-                Some(steps) => notes.push((index, Note::TrailGrew(steps))),
-                None => {
-                    notes.push((index, Note::TrailEnded));
-                    let state = looked[index as usize].state.as_mut();
-                    state.expect("it records").set(flag::RECORDING, false);
-                }
-            }
-        }
-        let (mut changes, mut next, mut removed) = (Vec::new(), 0, Vec::new());
-        let mut write = |index: usize, old: &State, new: &State| {
-            if old != new {
-                write_number((index - next) as u32, &mut changes);
-                old.write_change(new, &mut changes);
-                next = index + 1;
-            }
-        };
-        for (index, (Entry(_, old), looked)) in states.iter().zip(&looked).enumerate() {
-            match &looked.state {
-                Some(new) => write(index, old, new),
-                None => removed.push(index as u32),
-            }
-        }
-        let mut newcomers = assessment.newcomers.clone();
-        newcomers.sort_by_key(|(hash, _)| *hash);
-        for (index, (_, new)) in (states.len()..).zip(&newcomers) {
-            write(index, &State::zeroed(), new);
-        }
-        let added = newcomers.iter().map(|(hash, _)| *hash).collect();
-        let (slice, changes) = (assessment.slice, changes.into());
-        notes.sort_by_key(|(index, _)| *index);
-        format::encode(format::OUTCOME, &Outcome { slice, added, changes, removed, notes })
     }
 }
 
@@ -291,62 +261,98 @@ impl Assessment {
         self.votes.retain(|(hash, _)| !is_void(*hash));
         self.stops.retain(|(hash, _)| !is_void(*hash));
         self.journeys.retain(|journey| !is_void(journey.vehicle));
-        self.notes.retain(|(index, _)| !is_void(batch.states[*index as usize].0));
+        self.notes.retain(|(index, _)| !is_void(batch.states.hashes()[*index as usize]));
     }
 
-    /// Notes what has been made of a vehicle, in place of what was before.
+    /// Notes what has been made of a vehicle, in place of what was before. `None` forgets it.
     #[inline]
-    fn count(&mut self, index: usize, now: Looked) {
-        let before = std::mem::replace(&mut self.looked[index], now);
-        let recount =
-            |count: &mut u64, was: bool, is: bool| *count = *count + u64::from(is) - u64::from(was);
-        let is_present = |it: Looked| it.state.is_some_and(|it| it.lost_since_ms().is_none());
-        recount(&mut self.census.vehicles, is_present(before), is_present(now));
-        let is_lost = |it: Looked| it.state.is_some() && !is_present(it);
-        recount(&mut self.lost, is_lost(before), is_lost(now));
-        recount(&mut self.census.travelling, before.travelling, now.travelling);
-        recount(&mut self.census.scorable, before.scorable, now.scorable);
-        recount(&mut self.habitual_looks, before.habitual, now.habitual);
+    fn note(&mut self, index: u32, old: &State, new: Option<State>, marks: u8) {
+        let change_at = self.changes.len();
+        let mut looked = Looked { change_at: change_at as u32, marks, ..Looked::default() };
+        if let Some(new) = new {
+            if new != *old {
+                old.write_change(&new, &mut self.changes);
+            }
+            looked.change_bytes = (self.changes.len() - change_at) as u8;
+            looked.marks |= mark::KEPT;
+            looked.marks |= if new.lost_since_ms().is_none() { mark::PRESENT } else { 0 };
+        }
+        self.looked[index as usize] = looked;
     }
 
-    fn welcome(&mut self, pass: &Pass, due: &mut Due) {
-        let state = pass.scene.first_state(due.at as usize, due.end.point);
-        let prefix = hash_prefix(pass.fleet.vehicle(due.at as usize));
-        self.newcomers.push((due.hash, state.with_prefix(prefix)));
-        due.viewed = pass.scene.take_viewed();
+    /// Takes in new vehicles, by their indices among those due.
+    fn welcome(&mut self, pass: &Pass, newcomers: &[u32]) {
+        for some in newcomers.chunks(PREFETCH_VIEWS) {
+            let ats = Vec::from_iter(some.iter().map(|&index| self.due[index as usize].at));
+            pass.fleet.expect_views(&ats);
+            for &index in some {
+                let due = &mut self.due[index as usize];
+                let state = pass.scene.first_state(due.at as usize, due.end.point);
+                let prefix = hash_prefix(pass.fleet.vehicle(due.at as usize));
+                self.newcomers.push((due.hash, state.with_prefix(prefix)));
+                due.viewed = pass.scene.take_viewed();
+            }
+        }
+    }
+
+    /// Looks at vehicles of the batch, which come in its order.
+    fn look_at(&mut self, pass: &mut Pass, mut turns: impl Iterator<Item = Turn>) {
+        let (mut states, mut needs) = (pass.batch.states.reader(), Needs::default());
+        let (mut some, mut waiting) = (Vec::new(), Vec::new());
+        loop {
+            some.extend(turns.by_ref().take(PREFETCH_LOOKS));
+            if some.is_empty() {
+                return;
+            }
+            let dues = some.iter().filter_map(|(_, due)| Some(&self.due[(*due)? as usize].at));
+            load_together(&SmallVec::<[_; PREFETCH_LOOKS]>::from_iter(dues));
+            for turn @ (index, due) in some.drain(..) {
+                let old = states.read(index as usize);
+                if let Some(due) = due.map(|due| &mut self.due[due as usize]) {
+                    if let new @ Some(_) = still_parked(old, due.end).filter(|it| it.prefix != 0) {
+                        (due.viewed, due.records) = (None, None);
+                        self.note(index, &old, new, 0);
+                        continue;
+                    }
+                    needs.add(&pass.scene, &old, due.at, due.end);
+                }
+                waiting.push((turn, old));
+            }
+            needs.load(&pass.scene);
+            waiting.drain(..).for_each(|(turn, old)| self.look(pass, turn, old));
+        }
     }
 
     #[inline]
-    fn look(
-        &mut self,
-        pass: &mut Pass,
-        index: usize,
-        due: Option<&mut Due>,
-        declared: Option<&Declared>,
-    ) {
-        let Entry(hash, old) = pass.batch.states[index];
-        let standing = declared.filter(|it| !has_lapsed(&pass.trips.settings, it.from, self.slice));
-        let (seen, to) =
-            (due.as_ref().map(|due| (due.at as usize, due.end)), standing.map(|it| it.to));
+    fn look(&mut self, pass: &mut Pass, (index, due): Turn, old: State) {
+        let Pass { trips, batch, fleet, scene, report, notes } = pass;
+        let hash = batch.states.hashes()[index as usize];
+        let due = due.map(|due| &mut self.due[due as usize]);
+        let seen = due.as_ref().map(|due| (due.at as usize, due.end));
+        let declared = batch.destination(hash);
+        let to = declared.filter(|it| !has_lapsed(&trips.settings, it.from, self.slice));
         let prefix = match seen {
-            Some((at, _)) if old.prefix == 0 => hash_prefix(pass.fleet.vehicle(at)),
+            Some((at, _)) if old.prefix == 0 => hash_prefix(fleet.vehicle(at)),
             _ => old.prefix,
         };
-        let Pass { scene, report, notes, .. } = pass;
-        let state = Look::new(scene, hash, old, seen, to, report, notes).run();
-        let state = state.map(|state| state.with_prefix(prefix));
+        let new = Look::new(scene, hash, old, seen, to.map(|it| it.to), report, notes).run();
+        let new = new.map(|state| state.with_prefix(prefix));
         let viewed = scene.take_viewed();
-        let records = std::mem::take(&mut report.records)
-            && state.is_some_and(|state| state.has(flag::RECORDING));
-        if let Some(due) = due {
-            (due.viewed, due.records) = (viewed, records.then_some(index as u32));
-        }
         let counted = std::mem::take(&mut report.lesson.census);
-        let (travelling, scorable) = (counted.travelling > 0, counted.scorable > 0);
-        let habitual = scorable && state.is_some_and(|state| state.is(note::HABITUAL));
-        self.count(index, Looked { state, travelling, scorable, habitual });
+        let records = std::mem::take(&mut report.records)
+            && new.is_some_and(|state| state.has(flag::RECORDING));
+        if let Some(due) = due {
+            (due.viewed, due.records) = (viewed, records.then_some(index));
+        }
+        let is_habitual = counted.scorable > 0 && new.is_some_and(|state| state.is(note::HABITUAL));
+        let marks = [
+            (counted.travelling > 0, mark::TRAVELLING),
+            (counted.scorable > 0, mark::SCORABLE),
+            (is_habitual, mark::HABITUAL),
+        ];
+        self.note(index, &old, new, marks.iter().map(|&(is, mark)| u8::from(is) * mark).sum());
         if notes.len() + report.events.len() + report.lesson.votes.len() + report.stops.len() > 0 {
-            self.notes.extend(notes.drain(..).map(|note| (index as u32, note)));
+            self.notes.extend(notes.drain(..).map(|note| (index, note)));
             self.events.extend(report.events.drain(..).map(|event| (hash, event)));
             self.votes.extend(report.lesson.votes.drain(..).map(|vote| (hash, vote)));
             self.stops.extend(report.stops.drain(..).map(|stop| (hash, stop)));
@@ -367,10 +373,16 @@ impl Assessment {
         assert!(!self.is_brief, "a brief has no lesson");
         let votes = self.votes.iter().map(|(_, vote)| *vote).collect();
         let mut lesson = Lesson { votes, journeys: self.journeys.clone(), ..Lesson::default() };
-        let vehicles = self.census.vehicles + self.newcomers.len() as u64;
-        lesson.census = Census { vehicles, ..self.census };
-        lesson.annex.habitual_looks = self.habitual_looks;
-        (lesson.annex.lost, lesson.annex.stops) = (self.lost, self.stops.clone());
+        let count = |mark| self.looked.iter().filter(|it| it.has(mark)).count() as u64;
+        lesson.census = Census {
+            vehicles: count(mark::PRESENT) + self.newcomers.len() as u64,
+            travelling: count(mark::TRAVELLING),
+            scorable: count(mark::SCORABLE),
+            declared: self.declared,
+        };
+        lesson.annex.habitual_looks = count(mark::HABITUAL);
+        lesson.annex.lost = count(mark::KEPT) - count(mark::PRESENT);
+        lesson.annex.stops = self.stops.clone();
         lesson.annex.reach = self.reach;
         lesson.settle();
         lesson
