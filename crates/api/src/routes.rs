@@ -76,6 +76,7 @@ async fn save<N>(
 ) -> Result<Json<RouteInputsSaved>, ApiError> {
     let check = |(index, line): (usize, &RouteInputLine)| {
         let input = line.check().and_then(|input| match input.destination() {
+            _ if line.guarded => Err("a vehicle is guarded by a watch or a plan".into()),
             None if are_trips => Ok(input),
             None => Err("trips go to /v1/history".into()),
             Some(_) if are_trips => Err("expected a trip".into()),
@@ -147,7 +148,7 @@ pub struct Query {
     from: Option<i64>,
 }
 
-/// Export declared destinations and past trips, each with the first slice that it applied to
+/// Export declared destinations, past trips and a large fleet's guarded vehicles, each with the first slice that it applied to
 #[utoipa::path(get, path = "/v1/route-inputs", operation_id = "route_inputs", tag = "routes",
     params(Query),
     responses((status = 200, description = "One page", body = RouteInputs)))]

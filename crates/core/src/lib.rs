@@ -32,7 +32,9 @@ pub use fix::{Fix, Invalid, VEHICLE_BYTES_MAX, Vehicle, Verdict, check_vehicle};
 pub use geo::Point;
 pub use json::EventWriter;
 pub use roster::{Group, Roster};
-pub use route_input::{PAST_TRIP_POINTS_MAX, RouteInput, RouteInputLine};
+pub use route_input::{
+    PAST_TRIP_POINTS_MAX, ROUTE_INPUT_LAPSES_MS, ROUTES_SMALL_FLEET, RouteInput, RouteInputLine,
+};
 pub use segment::Segment;
 pub use settings::{
     ROUTE_MEMORY_MIB_USUAL, SettingError, Settings, SettingsChange, WARNING_SLICES_MAX,

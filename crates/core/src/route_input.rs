@@ -1,10 +1,14 @@
-//! What route scoring is told, beside the fixes: declared destinations and past trips.
+//! What route scoring is told, beside the fixes: declared destinations, past trips and guarded vehicles.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Fix, Millis, Point, Slice, Vehicle, check_vehicle};
 
 pub const PAST_TRIP_POINTS_MAX: usize = 4_096;
+/// Up to this size, a fleet records whatever may teach the route model anything.
+pub const ROUTES_SMALL_FLEET: u64 = 1 << 17;
+/// A destination that is not reached in this long lapses, and so does the word that a vehicle is guarded.
+pub const ROUTE_INPUT_LAPSES_MS: Millis = 24 * 3_600_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RouteInput {
@@ -15,6 +19,8 @@ pub enum RouteInput {
     /// The service's word on a tenant's vehicle. It replaces or withdraws any destination, and a plain
     /// one that comes later waits until it has ended.
     FirmDestination { vehicle: Vehicle, to: Option<Point> },
+    /// Its trips teach the model, however large the fleet is.
+    Guarded(Vehicle),
 }
 
 /// A [`RouteInput`] as JSON has it: a vehicle, with or without a position, or else a trip.
@@ -33,6 +39,9 @@ pub struct RouteInputLine {
     /// Whether the service has declared it for a tenant's vehicle. The cluster sets this too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub firm: bool,
+    /// Whether it says only that the vehicle is guarded. Only the cluster writes such items.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub guarded: bool,
     /// Each point is Unix milliseconds, latitude and longitude.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trip: Option<Vec<(i64, f64, f64)>>,
@@ -53,6 +62,9 @@ impl RouteInputLine {
                 line.vehicle = Some(vehicle.to_string());
                 (line.lat, line.lon) = (to.map(Point::lat), to.map(Point::lon));
             }
+            RouteInput::Guarded(vehicle) => {
+                (line.vehicle, line.guarded) = (Some(vehicle.to_string()), true);
+            }
             RouteInput::PastTrip(points) => {
                 line.trip = Some(points.iter().map(|(ms, at)| (*ms, at.lat(), at.lon())).collect());
             }
@@ -63,6 +75,11 @@ impl RouteInputLine {
     /// The input that it stands for, or what is wrong with it.
     pub fn check(&self) -> Result<RouteInput, String> {
         match (&self.vehicle, self.lat, self.lon, &self.trip) {
+            (Some(vehicle), None, None, None) if self.guarded => {
+                check_vehicle(vehicle.as_bytes()).map_err(|invalid| invalid.to_string())?;
+                Ok(RouteInput::Guarded(vehicle.into()))
+            }
+            _ if self.guarded => Err("a guarded item has only a vehicle".into()),
             (Some(vehicle), lat, lon, None) if lat.is_some() == lon.is_some() => {
                 check_vehicle(vehicle.as_bytes()).map_err(|invalid| invalid.to_string())?;
                 let to = lat.zip(lon).map(|(lat, lon)| checked(0, lat, lon)).transpose()?;
@@ -91,13 +108,13 @@ impl RouteInput {
         }
     }
 
-    /// Its vehicle and where that is going, unless it is a past trip.
+    /// Its vehicle and where that is going, if it is a destination.
     pub fn destination(&self) -> Option<(&Vehicle, Option<Point>)> {
         match self {
             Self::Destination { vehicle, to } | Self::FirmDestination { vehicle, to } => {
                 Some((vehicle, *to))
             }
-            Self::PastTrip(_) => None,
+            Self::PastTrip(_) | Self::Guarded(_) => None,
         }
     }
 
@@ -105,10 +122,10 @@ impl RouteInput {
         matches!(self, Self::FirmDestination { .. })
     }
 
-    /// How many positions it holds, counting a destination as one.
+    /// How many positions it holds, counting a vehicle as one.
     pub fn points(&self) -> usize {
         match self {
-            Self::Destination { .. } | Self::FirmDestination { .. } => 1,
+            Self::Destination { .. } | Self::FirmDestination { .. } | Self::Guarded(_) => 1,
             Self::PastTrip(points) => points.len(),
         }
     }

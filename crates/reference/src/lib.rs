@@ -140,7 +140,8 @@ impl Reference {
     }
 
     /// Follows changes of the settings. It then needs the warm-up of [`Settings::longest`].
-    pub fn with_changes(self, changes: Vec<SettingsChange>) -> Self {
+    pub fn with_changes(mut self, changes: Vec<SettingsChange>) -> Self {
+        self.scorer.schedule(&self.settings, &changes, Slice::MIN);
         let next = self.next.min(warm_up_from(&self.settings.longest(&changes), self.first));
         Self { changes, next, ..self }
     }
@@ -163,7 +164,8 @@ impl Reference {
     }
 
     /// Goes on with a scorer of one shard that is about to score the slice given to [`Self::with_trips_from`].
-    pub fn with_scorer(self, scorer: Scorer) -> Self {
+    pub fn with_scorer(self, mut scorer: Scorer) -> Self {
+        scorer.schedule(&self.settings, &self.changes, self.trips_from);
         Self { scorer, ..self }
     }
 

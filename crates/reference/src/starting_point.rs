@@ -29,6 +29,7 @@ impl Reference {
         let (mut knowledge, _) = Knowledge::load_head(head).ok()?;
         parts.into_iter().try_for_each(|part| knowledge.load_part(part)).ok()?;
         (self.scorer.shards, self.scorer.knowledge) = (vec![Trips::load(trips).ok()?], knowledge);
+        self.scorer.schedule(&self.settings, &self.changes, self.trips_from);
         Some(self)
     }
 }

@@ -106,6 +106,12 @@ impl Knowledge {
         self
     }
 
+    /// The same within another bound.
+    pub fn with_memory(self, route_memory_mib: u32) -> Self {
+        let settings = Settings { route_memory_mib, ..self.settings };
+        if settings == self.settings { self } else { self.with_settings(settings) }
+    }
+
     pub(crate) fn model_bytes_max(&self) -> usize {
         self.settings.route_bytes_max() / 4 * 3
     }

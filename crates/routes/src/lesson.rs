@@ -129,7 +129,7 @@ impl Lesson {
     pub(crate) fn settle(&mut self) {
         let [journeys_max, points_max, votes_max] =
             [JOURNEYS_MAX, POINTS_MAX, VOTES_MAX].map(|it| self.annex.reach.times(it));
-        self.journeys.sort_unstable_by_key(|journey| journey.vehicle);
+        self.journeys.sort_unstable_by_key(|journey| (!journey.ends.is_guarded(), journey.vehicle));
         self.journeys.truncate(journeys_max);
         let mut points = 0;
         self.journeys.retain(|journey| {
@@ -205,6 +205,17 @@ mod tests {
         assert_eq!((full.votes.len(), overfull.votes.len()), (VOTES_MAX, VOTES_MAX));
         assert!(bytes(&overfull) < bytes(&full) * 21 / 20 && bytes(&overfull) < 5 << 20);
         assert!(overfull == lesson(75_000, 2) && overfull == lesson(75_000, 50));
+    }
+
+    #[test]
+    fn a_full_lesson_keeps_the_trips_of_guarded_vehicles() {
+        let mut full = lesson(25_000, 1);
+        let last = Journey { vehicle: u64::MAX, ..full.journeys[0].clone() };
+        for is_guarded in [false, true] {
+            full.journeys.push(Journey { ends: last.ends.with_guard(is_guarded), ..last.clone() });
+            full.settle();
+            assert_eq!(full.journeys.iter().any(|it| it.vehicle == u64::MAX), is_guarded);
+        }
     }
 
     #[test]

@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use convoy_core::{Move, ReceivedBatch, RouteInput, Settings, ShardMap, Slice, TripEvent};
+use convoy_core::{
+    Move, ReceivedBatch, RouteInput, Settings, SettingsChange, ShardMap, Slice, TripEvent,
+};
 use convoy_detect::local::Local;
 use convoy_detect::{Segments, Shard};
 use rayon::prelude::*;
@@ -18,6 +20,8 @@ pub struct Scorer {
     looks: [u64; 2],
     /// Inputs that are yet to apply, each with its first slice.
     inputs: VecDeque<(Slice, RouteInput)>,
+    /// Likewise, the values of `route_memory_mib`.
+    bounds: VecDeque<(Slice, u32)>,
 }
 
 impl Scorer {
@@ -29,6 +33,7 @@ impl Scorer {
             knowledge: Knowledge::new(settings),
             looks: [0; 2],
             inputs: VecDeque::new(),
+            bounds: VecDeque::new(),
         }
     }
 
@@ -38,9 +43,28 @@ impl Scorer {
         self.inputs.insert(at, (from, input));
     }
 
-    /// The slice from which the first of the waiting inputs applies.
+    /// Follows a cluster's changes of its `first` settings, but for those before slice `from`, which a
+    /// loaded knowledge has had. They replace any that are waiting.
+    pub fn schedule(&mut self, first: &Settings, changes: &[SettingsChange], from: Slice) {
+        let slices = changes.iter().map(|change| change.from_slice).filter(|slice| *slice >= from);
+        let bound = |slice| (slice, first.for_routes(changes, slice).route_memory_mib);
+        self.bounds = slices.map(bound).collect();
+    }
+
+    /// The slice from which the first of the waiting inputs and changes applies.
     pub fn next_input(&self) -> Option<Slice> {
-        self.inputs.front().map(|(from, _)| *from)
+        let firsts = [self.inputs.front().map(|it| it.0), self.bounds.front().map(|it| it.0)];
+        firsts.into_iter().flatten().min()
+    }
+
+    /// As in a cluster, the past trips for a slice are learned before its bound holds.
+    fn catch_up(&mut self, slice: Slice) {
+        while let Some((from, mib)) = self.bounds.pop_front_if(|(from, _)| *from <= slice) {
+            self.apply_inputs(from);
+            let untaught = Knowledge::new(*self.knowledge.settings());
+            self.knowledge = std::mem::replace(&mut self.knowledge, untaught).with_memory(mib);
+        }
+        self.apply_inputs(slice);
     }
 
     fn apply_inputs(&mut self, slice: Slice) {
@@ -50,6 +74,10 @@ impl Scorer {
                 | RouteInput::FirmDestination { vehicle, to } => {
                     let shard = self.map.shard_of(vehicle.as_bytes());
                     self.shards[shard].declare(vehicle.as_bytes(), *to, input.is_firm(), from);
+                }
+                RouteInput::Guarded(vehicle) => {
+                    let shard = self.map.shard_of(vehicle.as_bytes());
+                    self.shards[shard].guard(vehicle.as_bytes(), from);
                 }
                 RouteInput::PastTrip(points) => {
                     self.knowledge.learn_past_trip(from - 1, Rules::Current, points)
@@ -93,7 +121,7 @@ impl Scorer {
         fleets: &[impl Fleet + Sync],
     ) -> (Vec<TripEvent>, Lesson) {
         assert_eq!(fleets.len(), self.shards.len(), "each shard has one fleet");
-        self.apply_inputs(slice);
+        self.catch_up(slice);
         let score = |(trips, fleet): (&mut Trips, _)| {
             let assessment = trips.assess(slice, fleet, &self.knowledge);
             trips.advance(&trips.outcome(&assessment, fleet, &self.knowledge));

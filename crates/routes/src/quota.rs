@@ -3,15 +3,13 @@
 //! The model and its lessons are shared by all, so they grow with the [`Reach`] and not with the fleet. Every
 //! choice here follows from the latest census and from hashes, and is the same however the fleet is sharded.
 
-use convoy_core::{Millis, Point, ROUTE_MEMORY_MIB_USUAL, Settings, Slice};
+use convoy_core::{Millis, Point, ROUTE_MEMORY_MIB_USUAL, ROUTES_SMALL_FLEET, Settings, Slice};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::lesson::Census;
 use crate::model::Model;
 
-/// Up to this size, a fleet records whatever may teach the model anything.
-const SMALL_FLEET: u64 = 1 << 17;
 /// Up to this size, the whole map learns at once. The model has room for about such a fleet's routes.
 const WHOLE_FLEET: usize = 2_200_000;
 /// A larger one cannot be covered whole, and needs its machines more. The larger it is, the fewer of
@@ -63,7 +61,7 @@ impl Quota {
         let fleet = census.vehicles.max(whole);
         let recorders = (whole * whole / fleet).max(RECORDERS_MIN);
         Self {
-            is_small: census.vehicles <= SMALL_FLEET,
+            is_small: census.vehicles <= ROUTES_SMALL_FLEET,
             odds: (recorders << 32) / fleet,
             keeps_lost: lost_trips < lost_max,
             slice,

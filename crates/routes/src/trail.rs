@@ -154,7 +154,7 @@ pub(crate) struct Journey {
     pub ends: Ends,
 }
 
-/// How a journey's trail began and ended, in two bits. A third says that it was reported.
+/// How a journey's trail began and ended, in two bits. Others say that it was reported, or guarded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ends(u8);
 
@@ -165,6 +165,14 @@ impl Ends {
 
     pub fn with_report(self, was_reported: bool) -> Self {
         Self(self.0 | u8::from(was_reported) << 2)
+    }
+
+    pub fn with_guard(self, is_guarded: bool) -> Self {
+        Self(self.0 | u8::from(is_guarded) << 4)
+    }
+
+    pub fn is_guarded(self) -> bool {
+        self.0 & 16 != 0
     }
 
     /// Whether release 0.5.0 has marked it as a piece of a trip that was still under way.

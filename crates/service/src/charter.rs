@@ -60,6 +60,11 @@ impl Charter {
         self.settings.at(&self.changes, slice)
     }
 
+    /// See [`Settings::for_routes`].
+    pub fn for_routes(&self, slice: Slice) -> Settings {
+        self.settings.for_routes(&self.changes, slice)
+    }
+
     /// The cluster's time at an instant of real time.
     pub fn clock_ms(&self, real_ms: Millis) -> Millis {
         self.clock_origin_ms + (real_ms - self.clock_origin_ms) * i64::from(self.clock_speed)

@@ -66,8 +66,8 @@ enum Action {
     TrustClock,
     /// Let uploads go to a new history_store, although the earlier objects are gone for good
     TrustStore,
-    /// Change radius_m, group_size, duration_ms, density, crowd_above, rejudge_slices, linger_slices
-    /// or warning_slices; or copies, which is 3 or 5
+    /// Change radius_m, group_size, duration_ms, density, crowd_above, rejudge_slices, linger_slices,
+    /// warning_slices or route_memory_mib; or copies, which is 3 or 5
     Set {
         #[arg(required = true, value_name = "NAME=VALUE", value_parser = parse_setting)]
         values: Vec<(String, f64)>,

@@ -51,6 +51,7 @@ pub fn run(Args { timings, common: mut args, triage }: Args) -> Result<()> {
 
     let shards = Local::best_shards(tally.accepted as usize / epochs.len().max(1));
     let mut scorer = Scorer::new(settings, shards);
+    scorer.schedule(&settings, &changes, Slice::MIN);
     args.route_inputs()?.into_iter().for_each(|(from, input)| scorer.add_input(from, input));
     let mut local = Local::new(settings, shards, settings.closed_at(0) + 1);
     local.schedule(&changes);

@@ -204,6 +204,37 @@ fn the_route_model_keeps_within_the_clusters_bound() {
 }
 
 #[test]
+fn a_running_clusters_model_shrinks_and_grows_with_its_bound() {
+    let (site, runtime) = (Site::new(), Runtime::new().unwrap());
+    let nodes = site.up("--nodes 1 --memory 512MiB --clock-speed 20");
+    let connect = ConnectArgs::of_urls([&nodes[0].url]);
+    let client = connect.connect().unwrap();
+    let settle = || {
+        eventually("all is taken", || status(&connect).routes.inputs_waiting == 0);
+        let now = status(&connect);
+        let due = now.charter.changes.last().map_or(0, |it| it.from_slice).max(now.published);
+        eventually("all is learned", || status(&connect).published > due + 2);
+        status(&connect).routes.model_bytes
+    };
+    let teach = |firsts: std::ops::Range<_>| {
+        for first in firsts.step_by(250) {
+            let trips = scattered_trips(first..first + 250);
+            runtime.block_on(client.add_route_inputs(&trips)).unwrap();
+        }
+        settle()
+    };
+    let set = |mib: u32| format!("admin --url {} set route_memory_mib={mib}", nodes[0].url);
+    let order = |mib| assert!(site.command(&set(mib)).output().unwrap().status.success());
+    assert!(teach(0..1_000) > 768 << 10);
+    order(1);
+    assert!((256 << 10..=768 << 10).contains(&settle()));
+    site.refuse(&set(257), "give every node at least 514 MiB");
+    order(256);
+    settle();
+    assert!(teach(1_000..2_000) > 768 << 10);
+}
+
+#[test]
 fn a_cluster_without_routes_refuses_destinations_and_past_trips() {
     let (site, runtime) = (Site::new(), Runtime::new().unwrap());
     let nodes = site.up("--nodes 1 --no-routes");

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::{SettingError, Settings};
 use crate::Slice;
 
-/// The settings that can change. The others decide statuses, how fixes are stored, or routes.
-pub const CHANGEABLE: [&str; 8] = [
+/// The settings that can change. The others decide statuses, how fixes are stored, or how routes are judged.
+pub const CHANGEABLE: [&str; 9] = [
     "radius_m",
     "group_size",
     "duration_ms",
@@ -17,6 +17,7 @@ pub const CHANGEABLE: [&str; 8] = [
     "rejudge_slices",
     "linger_slices",
     "warning_slices",
+    "route_memory_mib",
 ];
 
 /// The settings for all that is worked out at the close of a slice, and of later ones.
@@ -39,6 +40,15 @@ impl Settings {
     pub fn at(&self, changes: &[SettingsChange], slice: Slice) -> SettingsChange {
         let first = SettingsChange { from_slice: Slice::MIN, settings: *self };
         changes.iter().rfind(|change| change.from_slice <= slice).map_or(first, |change| *change)
+    }
+
+    /// What routes go by in a slice, if these were the first settings. Only their memory changes.
+    pub fn for_routes(&self, changes: &[SettingsChange], slice: Slice) -> Self {
+        // A change from before the cluster chose its bound has 0.
+        match self.at(changes, slice).settings.route_memory_mib {
+            0 => *self,
+            route_memory_mib => Self { route_memory_mib, ..*self },
+        }
     }
 
     /// Settings that remember at least as long as these, and as those after any of the changes.
@@ -68,7 +78,9 @@ impl Settings {
                 return Err(SettingError(format!("{name} cannot be set; these can: {allowed}")));
             }
             let is_whole = f64::from(value as u32) == value;
-            if !is_whole && !fields[name].is_f64() {
+            if name == "route_memory_mib" && value == 0.0 {
+                return Err(SettingError(format!("{name} is 0; allowed: 1 to 65536")));
+            } else if !is_whole && !fields[name].is_f64() {
                 let why = format!("{name} is {value}; allowed: a whole number in its range");
                 return Err(SettingError(why));
             }
@@ -117,6 +129,7 @@ mod tests {
             ("density", 2.5),
             ("group_size", -1.0),
             ("radius_m", 0.0),
+            ("route_memory_mib", 0.0),
             ("duration_ms", 65e3),
         ];
         for (name, value) in bad {

@@ -17,6 +17,7 @@ pub mod legacy;
 pub mod lost_groups;
 mod meetings;
 pub mod ranking;
+mod routes;
 #[cfg(test)]
 pub mod simulated;
 #[cfg(test)]
@@ -85,7 +86,7 @@ pub async fn run(dispatch: &Arc<Dispatch>) {
             sleep(RETRY_GAP).await;
         }
     };
-    tokio::join!(work, report(dispatch, &pulse));
+    tokio::join!(work, report(dispatch, &pulse), routes::run(dispatch));
 }
 
 async fn follow(dispatch: &Arc<Dispatch>, pulse: &Pulse) -> Result<std::convert::Infallible> {

@@ -1,13 +1,14 @@
 //! How much memory route alerts may take.
 //!
 //! What the model forgets changes its answers, so the bound is a setting of the cluster. Unless the
-//! operator gives it, the coordinator takes it from the smallest node, once.
+//! operator gives it, the coordinator takes it from the smallest node, once. An order can change it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use convoy_core::{ROUTE_MEMORY_MIB_USUAL, Settings};
+use convoy_core::{ROUTE_MEMORY_MIB_USUAL, Settings, Slice};
 use convoy_replica::NodeId;
+use convoy_service::{Charter, ServiceError};
 
 use super::ClusterNode;
 use crate::cluster::heartbeat::Heartbeat;
@@ -43,12 +44,39 @@ pub fn memory_needed(settings: &Settings, founder_bytes: u64) -> u64 {
     if settings.routes { (ROUTE_PARTS_MIN * u64::from(route_mib)) << 20 } else { 0 }
 }
 
+/// The settings with the largest bound that holds in a slice or is due later.
+fn largest_from(charter: &Charter, slice: Slice) -> Settings {
+    let later = charter.changes.iter().map(|change| change.from_slice).filter(|it| *it > slice);
+    let all = later.chain([slice]).map(|slice| charter.for_routes(slice));
+    all.max_by_key(|settings| settings.route_memory_mib).expect("there is one for the slice")
+}
+
+/// Refuses an order for a bound that would stop a node that is up.
+pub fn check_order(
+    node: &ClusterNode,
+    values: &BTreeMap<String, f64>,
+) -> convoy_service::Result<()> {
+    let Some(&mib) = values.get("route_memory_mib") else { return Ok(()) };
+    let needed_mib = ROUTE_PARTS_MIN * mib as u64;
+    match node.fresh_reports().into_values().min_by_key(|report| report.memory_bytes_max) {
+        Some(smallest) if smallest.memory_bytes_max >> 20 < needed_mib => {
+            let (address, has_mib) = (&smallest.member.address, smallest.memory_bytes_max >> 20);
+            Err(ServiceError::Rejected(format!(
+                "route_memory_mib is {mib}, but the memory of {address} is {has_mib} MiB: \
+                 give every node at least {needed_mib} MiB first"
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Stops a node that is too small for its cluster, as soon as it hears of the bound.
 pub async fn watch(node: Arc<ClusterNode>) {
     let mut views = node.view.subscribe();
     loop {
         if let Ok(charter) = node.known_charter()
-            && let Err(error) = check_route_memory(&charter.settings, node.config.memory_bytes_max)
+            && let settings = largest_from(&charter, charter.settings.closed_at(node.guessed_ms()))
+            && let Err(error) = check_route_memory(&settings, node.config.memory_bytes_max)
         {
             return node.fail(error);
         }

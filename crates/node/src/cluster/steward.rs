@@ -251,6 +251,7 @@ impl Call for Command {
             // Until then it has only its own clock, even if it has told other nodes the time.
             node.hear_the_time().await?;
             reconfigure::set((&node.control, &control), &mut next, values, *from_slice)?;
+            route_memory::check_order(node, values)?;
             Effect::Topology(next)
         } else {
             let up = node.fresh_reports().into_keys().collect();

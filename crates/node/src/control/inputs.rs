@@ -1,4 +1,4 @@
-//! Declared destinations and past trips, from their arrival to the record that `verify` reads.
+//! Declared destinations, past trips and guarded vehicles, from their arrival to the record that `verify` reads.
 //!
 //! They queue in the control log. Each slice takes a bounded share with it, to its shards and into
 //! its lesson, and so they apply from the slice after. That slice number is recorded with each.
@@ -38,7 +38,7 @@ struct Queue {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Inputs {
-    /// Destinations, which never wait behind past trips, and then those.
+    /// Destinations, which never wait behind the other inputs, and then those.
     queues: [Queue; 2],
     digests: VecDeque<u64>,
     /// What the first slice that is not settled takes with it.
@@ -54,7 +54,7 @@ fn file_name(last: Slice) -> String {
 }
 
 fn queue_of(input: &RouteInput) -> usize {
-    usize::from(matches!(input, RouteInput::PastTrip(_)))
+    usize::from(input.destination().is_none())
 }
 
 fn is_declaration(input: &RouteInput) -> bool {
@@ -171,10 +171,10 @@ pub struct AddInputs {
 
 impl AddInputs {
     /// The same past trips are always a repeat, but the same destination may be declared anew. So a
-    /// list with destinations is followed by a token, which only a resend of this request shares, and by
+    /// list that names vehicles is followed by a token, which only a resend of this request shares, and by
     /// the newest digest before it. While that one is remembered, so is this request if it was taken.
     pub async fn send(self, node: &ControlNode, inputs: &[RouteInput]) -> Result<()> {
-        if inputs.iter().any(|input| queue_of(input) == 0) {
+        if inputs.iter().any(|input| !matches!(input, RouteInput::PastTrip(_))) {
             let rest = encode(&(node.token(), node.ask(CONTROL, &NewestDigest).await?));
             return super::overtaken::declare(node, self, entry(&inputs, &rest)).await;
         }

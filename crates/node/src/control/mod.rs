@@ -403,8 +403,8 @@ impl ControlMachine {
         let mut state = self.state.lock();
         if (state.alerts.settled + 1, state.alerts.published) == (slice, slice) {
             state.alerts.settle(slice);
-            let settings = state.topology.charter.as_ref().expect("it has slices").settings;
-            state.school.settle(slice, knowledge, lesson, settings, self.compute.clone());
+            let charter = state.topology.charter.clone().expect("it has slices");
+            state.school.settle(slice, knowledge, lesson, &charter, self.compute.clone());
         }
     }
 

@@ -10,11 +10,12 @@ use std::io;
 use bytes::Bytes;
 use convoy_core::{Settings, Slice};
 use convoy_routes::{Knowledge, Lesson};
-use convoy_service::RouteStatus;
+use convoy_service::{Charter, RouteStatus};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, ready};
 use serde::{Deserialize, Serialize};
 
+use super::State;
 use super::inputs::Inputs;
 use crate::Compute;
 
@@ -43,9 +44,10 @@ pub struct School {
     pub inputs: Inputs,
 }
 
-pub fn learned(mut knowledge: Knowledge, slice: Slice, lesson: &[u8]) -> Knowledge {
+/// The knowledge for the slice after a lesson's, in which routes have `next_mib`.
+pub fn learned(mut knowledge: Knowledge, slice: Slice, lesson: &[u8], next_mib: u32) -> Knowledge {
     knowledge.learn(slice, &Lesson::from_bytes(lesson));
-    knowledge
+    knowledge.with_memory(next_mib)
 }
 
 /// The work of saving each part, which starts when it is awaited.
@@ -100,6 +102,15 @@ impl Default for Learning {
     }
 }
 
+impl State {
+    /// [`School::lessons_from`], each with the `route_memory_mib` of the slice after its own.
+    pub fn lessons_with_bounds(&self, first: Slice) -> Option<Vec<(Slice, Bytes, u32)>> {
+        let charter = self.topology.charter.as_ref()?;
+        let with_bound = |(at, lesson)| (at, lesson, charter.for_routes(at + 1).route_memory_mib);
+        Some(self.school.lessons_from(first)?.into_iter().map(with_bound).collect())
+    }
+}
+
 impl School {
     pub fn new(settings: Settings, first: Slice) -> Self {
         Self { knowledge: Knowledge::new(settings).into(), lessons_from: first, ..Self::default() }
@@ -111,9 +122,11 @@ impl School {
         slice: Slice,
         knowledge: Knowledge,
         lesson: Bytes,
-        settings: Settings,
+        charter: &Charter,
         compute: Compute,
     ) {
+        let (settings, next_mib) =
+            (charter.for_routes(slice), charter.for_routes(slice + 1).route_memory_mib);
         let pending = std::mem::take(&mut self.pending);
         let lesson = if lesson.is_empty() { pending } else { lesson };
         self.lessons.push_back((slice, lesson.clone()));
@@ -128,7 +141,7 @@ impl School {
         }
         self.inputs.turn(slice + 1);
         let (before, was_relayed) = (status(&knowledge), knowledge.is_relayed());
-        let learn = move || learned(knowledge.with_settings(settings), slice, &lesson);
+        let learn = move || learned(knowledge.with_settings(settings), slice, &lesson, next_mib);
         let learn = async move { compute.run(learn).await };
         self.knowledge = Learning { knowledge: learn.boxed().shared(), before, was_relayed };
         tokio::spawn(self.knowledge.clone().get().map(drop));

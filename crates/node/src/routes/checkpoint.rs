@@ -94,7 +94,7 @@ async fn take(node: &RoutesNode, from: Slice) -> Result<()> {
     let (slice, learning) = super::pupil::latest(&control);
     let knowledge = learning.get().await;
     let is_alike = !was_converted(&charter) || knowledge.is_relayed();
-    if slice < from || !is_alike || *knowledge.settings() != charter.settings {
+    if slice < from || !is_alike || *knowledge.settings() != charter.for_routes(slice) {
         return Ok(());
     }
     let shards = node.view()?.topology.shard_maps.at(slice).shards();

@@ -163,16 +163,18 @@ pub fn lesson(parts: &[Bytes], inputs: &[RouteInput], to_relay: Option<Knowledge
     lesson.to_bytes().into()
 }
 
-/// For each shard, the destinations that go into its log with a slice's outcome. If any are firm, their
-/// places in the list follow it.
+/// For each shard, the inputs that go into its log with a slice's outcome: its destinations, the places
+/// of the firm ones in that list, and its guarded vehicles.
 pub fn deal(inputs: &[RouteInput], map: &ShardMap) -> Vec<Bytes> {
-    let mut dealt = vec![(Vec::new(), Vec::new()); map.shards()];
+    let mut dealt = vec![(Vec::new(), Vec::new(), Vec::new()); map.shards()];
     for input in inputs {
         if let Some((vehicle, to)) = input.destination() {
-            let (all, firm) = &mut dealt[map.shard_of(vehicle.as_bytes())];
+            let (all, firm, _) = &mut dealt[map.shard_of(vehicle.as_bytes())];
             firm.extend(input.is_firm().then_some(all.len()));
             all.push((vehicle, to));
+        } else if let RouteInput::Guarded(vehicle) = input {
+            dealt[map.shard_of(vehicle.as_bytes())].2.push(vehicle);
         }
     }
-    dealt.iter().map(|it| if it.1.is_empty() { encode(&it.0) } else { encode(it) }.into()).collect()
+    dealt.iter().map(|lists| encode(lists).into()).collect()
 }

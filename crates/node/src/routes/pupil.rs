@@ -41,7 +41,8 @@ pub struct Pupil {
 /// What brings a node's knowledge up to date.
 #[derive(Serialize, Deserialize)]
 pub enum Update {
-    Lessons(Vec<(Slice, Bytes)>),
+    /// Each with its slice, and the `route_memory_mib` of the next.
+    Lessons(Vec<(Slice, Bytes, u32)>),
     /// All but the parts, and the node that has those.
     Head(Bytes, Address),
 }
@@ -72,7 +73,7 @@ impl Call for Teach {
         let (slice, learning) = {
             let state = control.machine.state.lock();
             let slice = state.alerts.settled + 1;
-            if let Some(lessons) = self.has.and_then(|has| state.school.lessons_from(has)) {
+            if let Some(lessons) = self.has.and_then(|has| state.lessons_with_bounds(has)) {
                 return Ok((slice, Update::Lessons(lessons)));
             }
             // The version that is set aside is of use for as long as its lessons are kept.
@@ -155,8 +156,9 @@ async fn catch_up(
         let knowledge = match update {
             Update::Lessons(lessons) => {
                 let mut knowledge = before.ok_or_else(|| unavailable("lessons came too soon"))?;
-                for (at, lesson) in lessons {
-                    knowledge = node.env.compute.run(move || learned(knowledge, at, &lesson)).await;
+                for (at, lesson, next_mib) in lessons {
+                    let learn = move || learned(knowledge, at, &lesson, next_mib);
+                    knowledge = node.env.compute.run(learn).await;
                 }
                 knowledge
             }

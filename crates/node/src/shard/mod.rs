@@ -189,7 +189,7 @@ pub struct TripsOutcome {
 }
 
 impl TripsOutcome {
-    /// The declarations and withdrawals in their order, and the encoded places of the firm ones.
+    /// The declarations and withdrawals in their order, and the encoded lists that follow them.
     pub fn declared(&self) -> (Vec<(Vehicle, Option<Point>)>, Bytes) {
         split_entry(&self.destinations)
     }
@@ -197,7 +197,11 @@ impl TripsOutcome {
     pub fn apply(&self, trips: &mut Trips, next: Slice) {
         trips.advance(&self.assessed);
         let (all, rest) = self.declared();
-        let firm: Vec<usize> = if rest.is_empty() { Vec::new() } else { decode(&rest) };
+        // Releases up to 0.6.1 wrote no guarded vehicles, and left out an empty list of places.
+        let (firm, rest): (Vec<usize>, _) =
+            if rest.is_empty() { Default::default() } else { split_entry(&rest) };
+        let guarded: Vec<Vehicle> = if rest.is_empty() { Vec::new() } else { decode(&rest) };
+        guarded.iter().for_each(|vehicle| trips.guard(vehicle.as_bytes(), next));
         for (index, (vehicle, to)) in all.into_iter().enumerate() {
             trips.declare(vehicle.as_bytes(), to, firm.binary_search(&index).is_ok(), next);
         }

@@ -1,5 +1,7 @@
-//! Trips come back from a checkpoint whose parts are a whole state and the outcomes since.
+//! Route alerts through restarts, and through changes of their memory.
 
+use convoy_core::{Point, RouteInput};
+use convoy_service::{Order, Service};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -23,4 +25,42 @@ fn route_alerts_are_the_same_whichever_checkpoint_all_copies_restart_from() {
         promises::check(&cluster, clients).await
     });
     assert!(summaries.iter().all(|summary| summary.trip_events > 0));
+}
+
+/// Roads that take over a MiB, and that are each busier than the roamers'. So a model of one MiB forgets theirs.
+fn busy_roads() -> Vec<RouteInput> {
+    let road = |number: i32| {
+        let point = |step: i32| Point { lat_e7: number * 300_000, lon_e7: -200_000 * (step + 9) };
+        RouteInput::PastTrip((0..100).map(|step| (i64::from(step) * 90_000, point(step))).collect())
+    };
+    (0..33 * 30).map(|trip| road(trip % 30)).collect()
+}
+
+/// Two of the five nodes have no copy of the control log, and learn from one that has.
+#[test]
+fn route_alerts_equal_the_references_while_their_memory_shrinks_and_grows() {
+    let summaries = run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 5).await;
+        let (clients, node) = (Clients::start(&cluster, seed), cluster.node(4).unwrap());
+        let guarded = (0..40).map(|number| RouteInput::Guarded(format!("r{number}").into()));
+        node.add_route_inputs(guarded.chain(busy_roads()).collect()).await.unwrap();
+        cluster.until("the roads are learned", |it| it.routes.inputs_waiting == 0).await;
+        // The first odd trips are reported before the model forgets their roads.
+        sleep(seconds(60.0)).await;
+        assert!(node.status().await.unwrap().routes.model_bytes > 1 << 20);
+        let set = |mib| {
+            let values = [("route_memory_mib".into(), mib)].into();
+            node.order(Order::Set { values, from_slice: None })
+        };
+        set(1.0).await.unwrap();
+        cluster.until("the model has shrunk", |it| it.routes.model_bytes <= 768 << 10).await;
+        set(2_048.0).await.unwrap();
+        let coordinator = cluster.coordinator().unwrap();
+        cluster.crash(coordinator);
+        sleep(seconds(20.0)).await;
+        cluster.start(coordinator).await;
+        sleep(seconds(20.0)).await;
+        promises::check(&cluster, clients).await
+    });
+    assert!(summaries.iter().all(|it| it.trip_events > 0 && it.changes == 2), "{summaries:?}");
 }

@@ -131,6 +131,7 @@ pub(crate) fn load_trips(bytes: &[u8]) -> Result<Trips, FormatError> {
         trails,
         episodes,
         declared: without_prefixes(declared),
+        ..Batch::default()
     };
     let (settings, batches): (_, Vec<_>) = format::decode(SHORT_TRIPS, bytes)?;
     Ok(Trips { settings, batches: batches.into_iter().map(batch).collect() })
@@ -160,6 +161,7 @@ pub(crate) fn load_trips_without_prefixes(bytes: &[u8]) -> Result<Trips, FormatE
         trails,
         episodes,
         declared: without_prefixes(declared),
+        ..Batch::default()
     };
     let (settings, batches): (_, Vec<_>) = format::decode(TRIPS_WITHOUT_PREFIXES, bytes)?;
     Ok(Trips { settings, batches: batches.into_iter().map(batch).collect() })
@@ -171,6 +173,7 @@ pub(crate) fn load_unpacked_trips(bytes: &[u8]) -> Result<Trips, FormatError> {
         trails,
         episodes,
         declared,
+        ..Batch::default()
     };
     let (settings, batches): (_, Vec<_>) = format::decode(UNPACKED_TRIPS, bytes)?;
     Ok(Trips { settings, batches: batches.into_iter().map(batch).collect() })

@@ -100,7 +100,12 @@ impl<'a> Scene<'a> {
             model: knowledge.model(),
             conditions: &knowledge.conditions,
             sample_looks: tide::sample_looks(knowledge.census().travelling),
-            quota: Quota::new(settings, knowledge.census(), knowledge.lost_trips(), slice),
+            quota: Quota::new(
+                knowledge.settings(),
+                knowledge.census(),
+                knowledge.lost_trips(),
+                slice,
+            ),
             novelty_bits: knowledge.novelty_bits(),
             waits_for_ends: knowledge.waits_for_ends,
             has_outage: knowledge.conditions.has_outage(knowledge.census().travelling, round),
@@ -338,7 +343,7 @@ impl<'a> Look<'a> {
     fn start_trail(&mut self, anchor: Point, has_rested: bool) {
         let scene = self.scene;
         let left_ms = scene.now_ms - i64::from(scene.look_s) * 1_000;
-        if !scene.quota.records(self.hash, anchor, scene.model, has_rested) {
+        if !self.is_guarded() && !scene.quota.records(self.hash, anchor, scene.model, has_rested) {
             return;
         }
         let is_familiar = scene.model.starts(anchor).1 >= FAMILIAR_TRIPS;
@@ -378,7 +383,8 @@ impl<'a> Look<'a> {
             let held_up = self.state.has(flag::HELD_UP);
             let is_resumed = trail.first.point != self.state.origin;
             let ends = Ends::new(is_resumed, self.state.still_s >= PAUSE_S)
-                .with_report(self.state.is(note::REPORTED));
+                .with_report(self.state.is(note::REPORTED))
+                .with_guard(self.is_guarded());
             self.state.note(
                 note::REPORTED,
                 self.state.is(note::REPORTED) && self.state.has(flag::ROUTE_ALERT),
@@ -446,6 +452,10 @@ impl<'a> Look<'a> {
             // Away from its company's roads, it is no sign of a jam, and is learned with the trip.
             self.note_call();
         }
+    }
+
+    fn is_guarded(&self) -> bool {
+        self.scene.batch.is_guarded(self.scene.settings, self.hash, self.scene.slice)
     }
 
     fn is_near_declared(&self) -> bool {

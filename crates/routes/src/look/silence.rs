@@ -69,7 +69,8 @@ impl Look<'_> {
             // Its anchor may have been reckoned on from there.
             state.set_anchor(scene.batch.trails[&self.hash].last.point);
         }
-        if !state.has(flag::SCORED) || !scene.quota.keeps_lost || self.is_near_declared() {
+        let has_room = scene.quota.keeps_lost || self.is_guarded();
+        if !state.has(flag::SCORED) || !has_room || self.is_near_declared() {
             return None;
         }
         state.set(flag::ROUTE_ALERT | flag::PACE_ALERT | flag::RECORDING | flag::PIECEWISE, false);

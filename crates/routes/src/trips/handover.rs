@@ -31,8 +31,10 @@ impl Trips {
             let episodes = batch.episodes.extract_if(.., |hash, _| has_left(hash)).collect();
             let leaves = |_: &u64, it: &mut Declared| range.has_prefix(it.prefix);
             let declared = batch.declared.extract_if(.., leaves).collect();
+            let guarded =
+                batch.guarded.extract_if(.., |_, it| range.has_prefix(it.prefix)).collect();
             batch.trails.shrink_to_fit();
-            Batch { states, trails, episodes, declared }
+            Batch { states, trails, episodes, declared, guarded }
         };
         Self { settings: self.settings, batches: self.batches.iter_mut().map(split).collect() }
     }
@@ -44,6 +46,7 @@ impl Trips {
             batch.trails.extend(more.trails);
             batch.episodes.append(&mut more.episodes);
             batch.declared.append(&mut more.declared);
+            batch.guarded.append(&mut more.guarded);
         }
     }
 }

@@ -8,6 +8,7 @@
 mod assessment;
 mod destinations;
 mod episodes;
+mod guarded;
 mod handover;
 pub(crate) mod state;
 mod states;
@@ -16,7 +17,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bytemuck::Zeroable;
-use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice, Vehicle};
+use convoy_core::{Fix, Point, ROUTE_INPUT_LAPSES_MS, Segment, Settings, Slice, Vehicle};
 use convoy_detect::Edition;
 use convoy_detect::{Segments, Shard};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::assessment::Assessment;
 pub use self::episodes::OpenEpisodes;
+use self::guarded::Guarded;
 use self::state::{State, note, read_number};
 pub(crate) use self::states::States;
 use crate::format::{self, FormatError};
@@ -31,8 +33,6 @@ use crate::knowledge::round_slices;
 use crate::legacy;
 use crate::trail::{Steps, Trail};
 
-/// A declared destination that is not reached in this long lapses.
-const DECLARATION_MS: Millis = 24 * 3_600_000;
 /// So many trails are loaded together.
 const PREFETCH_TRAILS: usize = 32;
 
@@ -168,6 +168,7 @@ pub(crate) struct Batch {
     pub episodes: BTreeMap<u64, Episodes>,
     /// See [`destinations`] for the keys.
     pub declared: BTreeMap<u64, Declared>,
+    pub guarded: BTreeMap<u64, Guarded>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -214,6 +215,7 @@ impl Trips {
             batch.trails.shrink_to(2 * batch.trails.len());
         }
         batch.declared.retain(|_, it| !has_lapsed(&self.settings, it.from, outcome.slice));
+        batch.guarded.retain(|_, it| !has_lapsed(&self.settings, it.from, outcome.slice));
     }
 
     pub fn save(&self) -> Vec<u8> {
@@ -276,7 +278,7 @@ impl Outcome {
 }
 
 fn has_lapsed(settings: &Settings, from: Slice, now: Slice) -> bool {
-    (now - from) * settings.slice_ms > DECLARATION_MS
+    (now - from) * settings.slice_ms > ROUTE_INPUT_LAPSES_MS
 }
 
 impl Batch {

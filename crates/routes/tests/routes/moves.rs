@@ -7,7 +7,7 @@ use convoy_traffic::{Preset, TrafficOptions, World};
 use rand::prelude::*;
 
 #[path = "../../../detect/tests/common/moves.rs"]
-mod random;
+pub mod random;
 
 const START_MS: Millis = 1_780_300_800_000;
 

@@ -135,7 +135,7 @@ impl Trips {
             looked: vec![Looked::default(); batch.states.len()],
             changes: Vec::with_capacity(8 * batch.states.len()),
             declared: batch.declared.len() as u64,
-            reach: Reach::of(&self.settings),
+            reach: Reach::of(knowledge.settings()),
             ..Assessment::default()
         };
         let (mut order, mut newcomers) = (order.into_iter().peekable(), Vec::new());
