@@ -65,7 +65,6 @@ fn load(path: &Path) -> Result<(Slice, Vec<Trips>, Knowledge)> {
 struct Costs {
     slices: u32,
     assess: Duration,
-    brief: Duration,
     revise: Duration,
     outcome: Duration,
     advance: Duration,
@@ -92,7 +91,6 @@ impl Costs {
             let mut costs = Self::default();
             let knowledge = &scorer.knowledge;
             let mut assessment = timed(&mut costs.assess, || trips.assess(slice, fleet, knowledge));
-            timed(&mut costs.brief, || assessment.brief());
             // No fix comes in between here, so this is the least that revising costs.
             let events = timed(&mut costs.revise, || {
                 trips.revise(&mut assessment, fleet, knowledge);
@@ -108,7 +106,6 @@ impl Costs {
             scorer.shards.par_iter_mut().zip(fleets).map(score).unzip();
         for (costs, outcome_bytes) in parts {
             self.assess += costs.assess;
-            self.brief += costs.brief;
             self.revise += costs.revise;
             self.outcome += costs.outcome;
             self.advance += costs.advance;
@@ -130,16 +127,15 @@ impl Costs {
         let [outcome, lesson, events] =
             [self.outcome_bytes, self.lesson_bytes, self.events].map(|n| n / self.slices as usize);
         // A source revises before the close and after it. Every copy advances, and every node learns.
-        let once = self.assess + self.brief + self.outcome + self.merge;
+        let once = self.assess + self.outcome + self.merge;
         let of_three_nodes = once + 2 * self.revise + 3 * (self.advance + self.learn);
         let saved: usize = scorer.shards.iter().map(|trips| trips.save().len()).sum();
         let census = scorer.knowledge.census();
         println!(
-            "{minutes} min, ms a slice: assess {:.1}, brief {:.1}, revise {:.1}, outcome {:.1}, advance {:.1}, merge {:.1}, learn {:.1}, \
+            "{minutes} min, ms a slice: assess {:.1}, revise {:.1}, outcome {:.1}, advance {:.1}, merge {:.1}, learn {:.1}, \
              three nodes {:.1}; outcomes {outcome} B, lesson {lesson} B, {events} events; model {} B, conditions {} B, trips saved {saved} B; \
              {} vehicles, {} trips, {:.1}% scorable; digest {:016x}",
             each(self.assess),
-            each(self.brief),
             each(self.revise),
             each(self.outcome),
             each(self.advance),

@@ -47,24 +47,6 @@ pub(crate) struct Sighting {
 
 impl Sighting {
     #[inline]
-    pub fn to_bytes(self) -> [u8; 9] {
-        let Self { point, is_vague, is_frozen, is_short, is_straggler } = self;
-        let mut bytes = [u8::from(is_vague)
-            | u8::from(is_frozen) << 1
-            | u8::from(is_short) << 2
-            | u8::from(is_straggler) << 3; 9];
-        bytes[..8].copy_from_slice(bytemuck::bytes_of(&point));
-        bytes
-    }
-
-    #[inline]
-    pub fn from_bytes([point @ .., flags]: [u8; 9]) -> Self {
-        let [is_vague, is_frozen, is_short, is_straggler] =
-            [1, 2, 4, 8].map(|bit| flags & bit != 0);
-        Self { point: bytemuck::cast(point), is_vague, is_frozen, is_short, is_straggler }
-    }
-
-    #[inline]
     pub fn of(segment: &Segment, is_straggler: bool) -> Self {
         const JITTER_E7: u32 = (JITTER_M / convoy_core::geo::METRES_PER_E7) as u32;
         let [from, point] = segment.ends;

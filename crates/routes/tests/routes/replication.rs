@@ -118,9 +118,6 @@ fn shards_early_starts_and_restarts_change_nothing() {
                 *trips = loaded;
             }
             let mut early = trips.assess(slice, &Unfinished::new(fleet, slice), knowledge);
-            let mut briefed = trips.take_brief(&early.brief());
-            trips.revise(&mut briefed, fleet, knowledge);
-            assert!(briefed.events() == fresh.0, "slice {slice}");
             trips.revise(&mut early, &Unfinished::new(fleet, slice + 1), knowledge);
             trips.revise(&mut early, fleet, knowledge);
             assert!(results(trips, &early) == fresh, "slice {slice}");

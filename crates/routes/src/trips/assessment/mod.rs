@@ -7,7 +7,6 @@
 //! No event depends on a trail. So trails grow only in the outcome: once, and after the alerts.
 
 mod abide;
-mod brief;
 mod outcome;
 
 use convoy_core::prefetch::load_together;
@@ -91,8 +90,6 @@ pub struct Assessment {
     notes: Vec<(u32, Note)>,
     declared: u64,
     reach: Reach,
-    /// Whether it began as another copy's brief, and so can give only the events.
-    is_brief: bool,
 }
 
 /// What one pass of looks shares.
@@ -370,7 +367,6 @@ impl Assessment {
 
     /// The shard's part for [`Lesson::merge`].
     pub fn lesson(&self) -> Lesson {
-        assert!(!self.is_brief, "a brief has no lesson");
         let votes = self.votes.iter().map(|(_, vote)| *vote).collect();
         let mut lesson = Lesson { votes, journeys: self.journeys.clone(), ..Lesson::default() };
         let count = |mark| self.looked.iter().filter(|it| it.has(mark)).count() as u64;

@@ -38,7 +38,6 @@ impl Trips {
         fleet: &impl Fleet,
         knowledge: &Knowledge,
     ) -> Vec<u8> {
-        assert!(!assessment.is_brief, "a brief has no outcome");
         let pass = Pass::new(self, assessment.slice, fleet, knowledge);
         let grown = grow_trails(&pass, assessment);
         let overfull = grown.iter().filter(|(_, note)| matches!(note, Note::TrailEnded));
