@@ -6,6 +6,7 @@ use convoy_core::{Kind, Segment, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use super::fleet::Slot;
+use super::history::Past;
 use super::nominate::Reserve;
 use super::{Segments, Shard};
 use crate::chain::{CutId, Fellow, Gait, Nominations, Share, Wanted};
@@ -109,7 +110,7 @@ impl Shard {
         let slots = Vec::from_iter(members.map(|(&slot, _)| slot as usize));
         self.visit(segments, &slots, |slot, segment, _| {
             for &(id, share) in self.counting(&self.cuts.0[&(slot as Slot)]).filter(is_wanted) {
-                let fellow = self.fellow(reserve, slot, segment, Some(id), share);
+                let fellow = self.fellow(reserve, reserve.past_of(slot), segment, Some(id), share);
                 out.add_fellow(wanted.reducer_of(id.name(), out.reducers()), &fellow);
             }
         });
@@ -120,27 +121,27 @@ impl Shard {
     pub(super) fn fresh_fellow(
         &self,
         reserve: &Reserve,
-        slot: usize,
+        past: &Past,
         segment: Option<&Segment>,
     ) -> Option<Fellow<'_>> {
-        let view = self.fleet.fixes(slot as Slot, &self.rule).cleaned_view(&self.earlier_window());
-        let moving = self.history.moving(&self.history.pasts[slot], reserve.marks[slot]);
+        let view = self.fleet.fixes(past.slot, &self.rule).cleaned_view(&self.earlier_window());
         let share = Share {
             place: place_at_start(self.settings(), self.next, &view)?,
-            gait: Gait::of(self.settings(), moving),
+            gait: Gait::of(self.settings(), past.moving),
             unheard_in: None,
         };
-        Some(self.fellow(reserve, slot, segment, None, share))
+        Some(self.fellow(reserve, past, segment, None, share))
     }
 
     fn fellow(
         &self,
         reserve: &Reserve,
-        slot: usize,
+        past: &Past,
         segment: Option<&Segment>,
         cut: Option<CutId>,
         mut then: Share,
     ) -> Fellow<'_> {
+        let slot = past.slot as usize;
         if segment.is_none() {
             then.unheard_in.get_or_insert(self.next);
         }
@@ -149,13 +150,10 @@ impl Shard {
             vehicle: self.fleet.records[slot].vehicle.as_bytes(),
             then,
             place: segment.map(|it| it.ends[1]),
-            moving: self.history.moving(&self.history.pasts[slot], reserve.marks[slot]),
-            first_cluster: self.history.pasts[slot].anchor.label(),
+            moving: past.moving,
+            first_cluster: past.anchor.label(),
             cluster: reserve.marks[slot].label(),
-            heads_a_crowd: self
-                .banners
-                .get(&(slot as Slot))
-                .is_some_and(|it| it.kind == Kind::Crowd),
+            heads_a_crowd: self.banners.get(&past.slot).is_some_and(|it| it.kind == Kind::Crowd),
         }
     }
 }

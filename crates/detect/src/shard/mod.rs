@@ -243,7 +243,7 @@ impl Shard {
             let stop = self.coming.front().map_or(next, |(change, _)| change.from_slice.min(next));
             // After one duration, nothing is left in the history to roll out.
             for _ in (self.next..stop).take(self.settings().duration_slices()) {
-                self.history.get_mut().push(Judgements::default(), self.fleet.records.len());
+                self.history.get_mut().push(Judgements::default());
             }
             self.change_at(stop);
             self.move_to(stop);
@@ -280,9 +280,7 @@ impl Shard {
         if kept < self.slots() - self.slots() / 4 {
             self.fleet.shrink_to(kept);
             self.fit_slots();
-            let pasts = &mut self.history.get_mut().pasts;
-            pasts.truncate(kept);
-            pasts.shrink_to_fit();
+            self.history.get_mut().shrink_to(kept);
         }
     }
 
@@ -310,7 +308,7 @@ impl Shard {
         let is_waiting = self.slots_waiting();
         let is_needed = |slot| {
             is_waiting(slot)
-                || history.newest(slot).is_some()
+                || history.is_labelled(slot)
                 || self.lingering.contains_key(&slot)
                 || self.forming.contains_key(&slot)
                 || self.jumped.contains_key(&slot)

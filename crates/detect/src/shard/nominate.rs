@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use convoy_core::{Segment, Vehicle};
+use fearless_simd::Level;
 
 use super::fleet::Slot;
-use super::history::{Changes, Digests, Judgements, Mark, Past, set_bits};
+use super::history::{Changes, Judgements, Mark, Past, Question, Replay, set_bits};
 use super::{Draft, Segments, Shard};
 use crate::cells::{Label, NO_LABEL};
 use crate::chain::{
@@ -20,12 +21,6 @@ use convoy_core::prefetch::prefetch;
 
 /// How many candidates ahead memory is fetched.
 const PREFETCH_AHEAD: usize = 16;
-
-/// The slots of a set that has a bit for each.
-fn slots_of(words: &[u64]) -> impl Iterator<Item = usize> {
-    let slots = |(index, &word)| set_bits(word).map(move |bit| index * 64 + bit);
-    words.iter().enumerate().flat_map(slots)
-}
 
 /// Looks up slots, which must ascend, in one pass over a map.
 fn reader<'a, T>(map: &'a BTreeMap<Slot, T>) -> impl FnMut(usize) -> Option<&'a T> {
@@ -40,13 +35,22 @@ fn reader<'a, T>(map: &'a BTreeMap<Slot, T>) -> impl FnMut(usize) -> Option<&'a 
 pub struct Reserve {
     /// By slot.
     pub marks: Vec<Mark>,
-    pub digests: Digests,
+    /// Those of the vehicles that either round may need, in order.
+    pasts: Vec<Past>,
+    /// By slot, the marks that the second judgement follows.
+    seconds: Vec<Mark>,
     /// The vehicles whose segment has a jump, in order.
     pub jumps: Vec<(Slot, Vehicle)>,
     /// The members of cuts that have just fallen silent.
     pub unheard: Vec<Vehicle>,
-    /// A bit for each slot, set for those that the second round may need.
-    slots: Vec<u64>,
+}
+
+impl Reserve {
+    /// That of a member of a cut.
+    pub fn past_of(&self, slot: usize) -> &Past {
+        let at = self.pasts.binary_search_by_key(&(slot as Slot), |past| past.slot);
+        &self.pasts[at.expect("the replay was asked for it")]
+    }
 }
 
 /// The labels of two marks, if both have one.
@@ -59,49 +63,45 @@ fn pair(marks: [Mark; 2], is_same: bool) -> Labels {
     }
 }
 
-impl Shard {
-    #[inline]
-    fn candidate<'a>(
-        &self,
-        past: &Past,
-        mark: Mark,
-        segment: Option<&Segment>,
-        vehicle: &'a [u8],
-    ) -> Candidate<'a> {
-        let is_whole = past.labelled == self.history.whole();
-        Candidate {
-            label: if is_whole {
-                pair([mark, past.second], past.holds_on(mark))
-            } else {
-                NO_LABELS
-            },
-            old_label: pair([past.oldest, past.first], past.held_on()),
-            moving: self.history.moving(past, mark),
-            place: segment.map(|segment| segment.ends[1]),
-            vehicle,
-            ..Candidate::default()
+/// The pasts that pass a test, with no branch on it, since none could be predicted.
+#[inline]
+fn chosen(pasts: &[Past], mut passes: impl FnMut(&Past) -> bool) -> Vec<&Past> {
+    let mut chosen = Vec::new();
+    for pasts in pasts.chunks(64) {
+        let mut bits = 0;
+        for (bit, past) in pasts.iter().enumerate() {
+            bits |= u64::from(passes(past)) << bit;
         }
+        chosen.extend(set_bits(bits).map(|bit| &pasts[bit]));
     }
+    chosen
+}
 
-    /// Each slot's mark. `labels` are aligned with `segments`.
-    fn marks(&self, segments: &Segments, labels: &[Label]) -> Vec<Mark> {
+/// A bit for each of so many slots, set for some.
+fn bits_of<'a>(slots: usize, some: impl Iterator<Item = &'a Slot>) -> Vec<u64> {
+    let mut words = vec![0; slots.div_ceil(64)];
+    some.for_each(|&slot| words[slot as usize / 64] |= 1 << (slot % 64));
+    words
+}
+
+impl Shard {
+    /// Each slot's mark, and the slots whose segment has a jump. `labels` are aligned with `segments`.
+    fn marks(&self, segments: &Segments, labels: &[Label]) -> (Vec<Mark>, Vec<Slot>) {
         assert_eq!(segments.keys().len(), labels.len(), "each segment has one label");
-        let mut marks = vec![Mark::NONE; self.fleet.records.len()];
+        let (mut marks, mut jumps) = (vec![Mark::NONE; self.fleet.records.len()], Vec::new());
         for ((label, key), segment) in labels.iter().zip(segments.keys()).zip(segments.segments()) {
             prefetch((&raw const *segment).wrapping_add(8 * PREFETCH_AHEAD));
             let [surely, maybe] = segment.moving_bounds();
             // Kept whole, since each part alone would be a branch that cannot be predicted.
             let is_doubtful = black_box((*label != NO_LABEL) & maybe & !surely);
             let moving = if is_doubtful { segment.is_moving() } else { surely };
-            marks[(key / self.shards) as usize] = Mark::new(*label, moving);
+            let slot = key / self.shards;
+            marks[slot as usize] = Mark::new(*label, moving);
+            if segment.jumps > 0 {
+                jumps.push(slot);
+            }
         }
-        marks
-    }
-
-    fn jumps(&self, segments: &Segments) -> Vec<(Slot, Vehicle)> {
-        let jumps = segments.segments().iter().zip(segments.keys()).filter(|it| it.0.jumps > 0);
-        let slots = jumps.map(|(_, key)| key / self.shards);
-        slots.map(|slot| (slot, self.fleet.records[slot as usize].vehicle.clone())).collect()
+        (marks, jumps)
     }
 
     /// Whether a vehicle's segment has had a jump within the duration, this slice's included.
@@ -114,9 +114,8 @@ impl Shard {
     /// Adds the labels of [`Self::second_segments`] to the slice's outcome.
     pub fn rejudge(&self, draft: &mut Draft, segments: &Segments, labels: &[Label]) {
         assert_eq!(draft.slice, self.next, "the draft is of another slice");
-        let pasts = &self.history.pasts;
-        let before = |slot: usize| pasts.get(slot).map_or(Mark::NONE, |past| past.second);
-        draft.judgements.second = Changes::between(before, &self.marks(segments, labels));
+        let (marks, _) = self.marks(segments, labels);
+        draft.judgements.second = Changes::between(&draft.reserve.seconds, &marks);
     }
 
     /// Sends the vehicles that may be in a group of this slice, or of the one before, to the reducer
@@ -130,44 +129,43 @@ impl Shard {
         key: u64,
     ) -> (Vec<Bytes>, Draft) {
         assert_eq!(segments.slice(), self.next, "the segments are of another slice");
-        let marks = self.marks(segments, &labels);
+        let (marks, jumps) = self.marks(segments, &labels);
+        drop(labels);
         // Under new settings, the quiet vehicles may be a group that nobody has heard of.
         let scope = if self.is_changing() { Scope::All } else { scope };
-        let [mut sent, mut quiet, changed] =
-            self.history.classify(&marks, quiet_moving_max(self.settings()));
-        if scope == Scope::All {
-            sent.iter_mut().zip(&mut quiet).for_each(|(sent, more)| *sent |= std::mem::take(more));
-        }
-        for &slot in self.banners.keys().chain(self.lingering.keys()) {
-            let (word, bit) = (slot as usize / 64, 1 << (slot % 64));
-            (sent[word], quiet[word]) = (sent[word] | bit, quiet[word] & !bit);
-        }
-        // A set that a cut holds back has no bearer to speak for it.
-        for &slot in self.cuts.by_slot().keys() {
-            let word = slot as usize / 64;
-            let bit = quiet[word] & 1 << (slot % 64);
-            sent[word] |= bit;
-            quiet[word] &= !bit;
-        }
-        let slots = Vec::from_iter(slots_of(&sent));
-        let digests = self.history.digests(key, self.settings().warning_lead());
-        // Its reducer may be another in the second round, so a block is then sent whole.
-        quiet.iter_mut().zip(sent).for_each(|(quiet, sent)| *quiet |= sent);
-        let jumps = self.jumps(segments);
-        let unheard = self.newly_unheard(segments);
-        let reserve = Reserve { marks, digests, jumps, unheard, slots: quiet };
+        let in_groups = bits_of(marks.len(), self.banners.keys().chain(self.lingering.keys()));
+        let in_cuts = bits_of(marks.len(), self.cuts.by_slot().keys());
+        let question = Question {
+            marks: &marks,
+            wanted: &Vec::from_iter(in_groups.iter().zip(&in_cuts).map(|(a, b)| a | b)),
+            key,
+            lead: self.settings().warning_lead(),
+            moving_max: quiet_moving_max(self.settings()),
+        };
+        let Replay { pasts, runners, changes, seconds } =
+            self.history.replay(Level::new(), &question);
+        let with_id = |slot: Slot| (slot, self.fleet.records[slot as usize].vehicle.clone());
+        let jumps = jumps.into_iter().map(with_id).collect();
+        let reserve =
+            Reserve { marks, pasts, seconds, jumps, unheard: self.newly_unheard(segments) };
+
+        let sent = chosen(&reserve.pasts, |past| {
+            let has = |words: &[u64]| words[past.slot as usize / 64] >> (past.slot % 64) & 1 == 1;
+            // A set that a cut holds back has no bearer to speak for it.
+            let speaks = !past.is_quiet() | (scope == Scope::All) | has(&in_cuts);
+            has(&in_groups) | past.is_candidate() & speaks
+        });
         let has_more = !self.lingering.is_empty();
         let preamble = Preamble { is_restless: scope == Scope::Restless, has_more };
-        let mut nominations = Nominations::new(preamble, reducers, slots.len());
+        let mut nominations = Nominations::new(preamble, reducers, sent.len());
         let mut cuts = reader(self.cuts.by_slot());
         let mut names = Vec::new();
-        self.each_candidate(segments, &reserve, &slots, |slot, _, candidate, banner| {
-            let shares = cuts(slot);
+        self.each_candidate(segments, &reserve, &sent, |past, _, candidate, banner| {
+            let shares = cuts(past.slot as usize);
             // A member of a group that lingers ties it to a block only if it may be in a new group, or may
             // leave one behind: the quiet vehicles of a set that its cut held back.
-            let may_have_been_held =
-                || shares.is_some() && self.history.pasts[slot].labelled == self.history.whole();
-            if candidate.lingers && candidate.label == NO_LABELS && !may_have_been_held() {
+            let may_have_been_held = shares.is_some() && past.is_whole();
+            if candidate.lingers && candidate.label == NO_LABELS && !may_have_been_held {
                 return;
             }
             names.clear();
@@ -177,9 +175,8 @@ impl Shard {
             let candidate = Candidate { sent_cuts: &names, ..candidate };
             nominations.add(reducer_of(candidate.digest, reducers), &candidate, banner);
         });
-        self.nominate_prospects(&reserve, &mut nominations);
-        let first = Changes::of(changed, &reserve.marks);
-        let judgements = Judgements { first, second: self.history.unrevised() };
+        self.nominate_prospects(&reserve, &runners, &mut nominations);
+        let judgements = Judgements { first: changes, second: self.history.unrevised() };
         (nominations.finish(), Draft { slice: self.next, judgements, reserve: Arc::new(reserve) })
     }
 
@@ -193,22 +190,25 @@ impl Shard {
     ) -> Vec<Bytes> {
         assert_eq!([segments.slice(), draft.slice], [self.next; 2], "they are of another slice");
         let reserve = &*draft.reserve;
-        let mut lingering = reader(&self.lingering);
-        let is_wanted =
-            |&slot: &usize| lingering(slot).is_some() || wanted.has(reserve.digests.of_block(slot));
-        let slots = Vec::from_iter(slots_of(&reserve.slots).filter(is_wanted));
-        let mut nominations = Nominations::new(Preamble::default(), reducers, slots.len());
-        self.each_candidate(segments, reserve, &slots, |slot, segment, candidate, banner| {
+        let (mut banners, mut lingering) = (reader(&self.banners), reader(&self.lingering));
+        // Its reducer may be another in the second round, so a block is then sent whole.
+        let sent = chosen(&reserve.pasts, |past| {
+            let slot = past.slot as usize;
+            lingering(slot).is_some()
+                || wanted.has(past.digest) && (past.is_candidate() || banners(slot).is_some())
+        });
+        let mut nominations = Nominations::new(Preamble::default(), reducers, sent.len());
+        self.each_candidate(segments, reserve, &sent, |past, segment, candidate, banner| {
             let reducer = wanted.reducer(&candidate, reducers);
             let is_traced = candidate.label != NO_LABELS
                 && is_under_way(self.settings(), candidate.moving)
                 && wanted.has_traces(candidate.digest);
-            let trace = is_traced.then(|| self.trace(slot as Slot)).flatten();
+            let trace = is_traced.then(|| self.trace(past.slot)).flatten();
             let sent_trace = trace.as_deref().unwrap_or_default();
             nominations.add(reducer, &Candidate { sent_trace, ..candidate }, banner);
             // Under new settings all groups go by tags, so the first round has not shown who is unheard.
             if (wanted.has_fellows(candidate.digest) || self.is_changing())
-                && let Some(fellow) = self.fresh_fellow(reserve, slot, segment)
+                && let Some(fellow) = self.fresh_fellow(reserve, past, segment)
             {
                 nominations.add_fellow(reducer, &fellow);
             }
@@ -225,32 +225,39 @@ impl Shard {
         Some(postcard::to_stdvec(&trace).expect("a trace is plain data"))
     }
 
-    /// Hands over each of `slots`, which ascend, with its segment, as a candidate and with what it bears.
+    /// Hands over each of `pasts`, which ascend, with its segment, as a candidate and with what it bears.
     #[inline]
     fn each_candidate(
         &self,
         segments: &Segments,
         reserve: &Reserve,
-        slots: &[usize],
-        mut each: impl FnMut(usize, Option<&Segment>, Candidate, Option<(&Banner, Option<&Linger>)>),
+        pasts: &[&Past],
+        mut each: impl FnMut(&Past, Option<&Segment>, Candidate, Option<(&Banner, Option<&Linger>)>),
     ) {
         let (mut banners, mut lingering) = (reader(&self.banners), reader(&self.lingering));
-        let pasts = &self.history.pasts;
-        self.visit(segments, slots, |slot, segment, vehicle| {
-            let (past, banner, linger) = (&pasts[slot], banners(slot), lingering(slot));
+        let slots = Vec::from_iter(pasts.iter().map(|past| past.slot as usize));
+        let mut pasts = pasts.iter();
+        self.visit(segments, &slots, |slot, segment, vehicle| {
+            let past = *pasts.next().expect("each slot is visited once");
+            let (mark, banner, linger) = (reserve.marks[slot], banners(slot), lingering(slot));
+            let label = pair([mark, past.second], past.holds_on());
             let mut candidate = Candidate {
-                digest: reserve.digests.of_block(slot),
-                number: banner.map(|_| self.key_of(slot as Slot)),
-                has_jumped: self.has_jumped(reserve, slot as Slot),
-                was_cut_in_this_period: segment.is_none()
-                    && self.was_cut_in_this_period(slot as Slot),
-                ..self.candidate(past, reserve.marks[slot], segment, vehicle)
+                digest: past.digest,
+                label: if past.is_whole() { label } else { NO_LABELS },
+                old_label: pair([past.oldest, past.first], past.held_on()),
+                moving: past.moving,
+                place: segment.map(|segment| segment.ends[1]),
+                vehicle,
+                number: banner.map(|_| self.key_of(past.slot)),
+                has_jumped: self.has_jumped(reserve, past.slot),
+                was_cut_in_this_period: segment.is_none() && self.was_cut_in_this_period(past.slot),
+                ..Candidate::default()
             };
             if let Some(linger) = linger {
                 (candidate.old_label, candidate.lingers) = (linger.tag, true);
-                candidate.cluster = reserve.marks[slot].label();
+                candidate.cluster = mark.label();
             }
-            each(slot, segment, candidate, banner.map(|banner| (banner, linger)));
+            each(past, segment, candidate, banner.map(|banner| (banner, linger)));
         });
     }
 

@@ -11,7 +11,7 @@ use convoy_core::{GroupId, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
-use super::history::{Changes, History, Judgements};
+use super::history::{Changes, Judgements};
 use super::nominate::Reserve;
 use crate::chain::{Assignment, Notice, Order, read_all};
 
@@ -115,16 +115,9 @@ impl Shard {
         }
         let judgements = Judgements { first: outcome.changes, second };
         self.shrink(&judgements);
-        self.history.get_mut().mark(&judgements, self.fleet.records.len());
-        let roll = move |history: &mut History| history.roll(judgements);
-        if self.coming.front().is_some_and(|(change, _)| change.from_slice == self.next + 1) {
-            roll(self.history.get_mut());
-            self.change_at(self.next + 1);
-            self.move_to(self.next + 1);
-        } else {
-            self.move_to(self.next + 1);
-            self.history.defer(roll);
-        }
+        self.history.get_mut().push(judgements);
+        self.change_at(self.next + 1);
+        self.move_to(self.next + 1);
     }
 
     /// The work that [`Self::advance`] has left for the first reader of the labels. It needs no

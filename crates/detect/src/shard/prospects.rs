@@ -2,6 +2,7 @@
 
 use super::Shard;
 use super::fleet::Slot;
+use super::history::Runner;
 use super::nominate::Reserve;
 use crate::chain::{Nominations, Prospect};
 use crate::track::Outlook;
@@ -10,10 +11,13 @@ use crate::track::Outlook;
 const RUN: usize = 32;
 
 impl Shard {
-    pub(super) fn nominate_prospects(&self, reserve: &Reserve, out: &mut Nominations) {
+    pub(super) fn nominate_prospects(
+        &self,
+        reserve: &Reserve,
+        runners: &[Runner],
+        out: &mut Nominations,
+    ) {
         let (settings, window) = (self.settings(), self.window());
-        let runners =
-            self.history.runners(&reserve.marks, &reserve.digests, settings.warning_lead());
         for run in runners.chunks(RUN) {
             self.prefetch_views(run.iter().map(|runner| self.key_of(runner.slot as Slot)));
             for runner in run {

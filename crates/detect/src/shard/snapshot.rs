@@ -175,8 +175,7 @@ impl Shard {
         let slots = vehicles.len();
         let history = History::load((finals, firsts), &settings, slots)?;
         let Addendum { lingering, forming, legacy } = addendum;
-        let is_member =
-            |slot: &Slot| history.newest(*slot).is_some() || lingering.contains_key(slot);
+        let is_member = |slot: &Slot| history.is_labelled(*slot) || lingering.contains_key(slot);
         let fits = tail.banners.iter().all(|(slot, _)| is_member(slot))
             && lingering
                 .keys()

@@ -1,6 +1,6 @@
 //! A history written out in full, so that vehicles can be taken out of it and put into it.
 
-use super::{Changes, History, Mark, Past, SavedFirsts, SavedHistory};
+use super::{Changes, History, Mark, SavedFirsts, SavedHistory};
 use convoy_core::Settings;
 
 /// A row for each slot: its final marks from slice `n-D` on, and then its first marks from `n-R` on.
@@ -11,18 +11,9 @@ pub struct Table {
 
 impl History {
     pub fn table(&self) -> Table {
-        let mut columns = Vec::new();
-        let mut add = |start: fn(&Past) -> Mark, later: &mut dyn Iterator<Item = &Changes>| {
-            let mut marks = Vec::from_iter(self.pasts.iter().map(start));
-            for changes in later {
-                columns.push(marks.clone());
-                changes.each(|slot, mark| marks[slot] = mark);
-            }
-            columns.push(marks);
-        };
-        add(|past| past.oldest, &mut self.settled.iter());
+        let mut columns = self.chain(&self.oldest, &self.settled);
         if self.rejudges() {
-            add(|past| past.first, &mut self.fresh.iter());
+            columns.extend(self.chain(&self.first, &self.fresh));
         }
         Table { finals: self.settled.len() + 1, columns }
     }
@@ -49,8 +40,8 @@ impl Table {
 
     pub fn into_history(self, settings: &Settings, slots: usize) -> History {
         let chain = |columns: &[Vec<Mark>]| {
-            let first = columns.first().map(|marks| Changes::between(|_| Mark::NONE, marks));
-            let later = columns.windows(2).map(|it| Changes::between(|slot| it[0][slot], &it[1]));
+            let first = columns.first().map(|marks| Changes::between(&[], marks));
+            let later = columns.windows(2).map(|it| Changes::between(&it[0], &it[1]));
             Vec::from_iter(first.into_iter().chain(later))
         };
         let (finals, firsts) = self.columns.split_at(self.finals);
