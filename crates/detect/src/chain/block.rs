@@ -45,7 +45,8 @@ impl<'a> Old<'a> {
 
     /// Stands for it, among all groups.
     fn tag(&self, out: &Reducer) -> u64 {
-        spread(&out.map, self.members().find_map(|member| member.number).expect("it has a bearer"))
+        let bearer = self.members().find(|member| member.old_group().is_some());
+        spread(&out.map, bearer.expect("it has a bearer").key)
     }
 
     /// The members that fall silent in this slice: none, unless it was found in the one before.
@@ -253,7 +254,7 @@ fn held_back(news: &[New], olds: &[Old], cuts: &Cuts, out: &mut Reducer) -> Vec<
             let last = out.slice + settings.cut_slices() - 1;
             let id = CutId { slice: out.slice, last, tag: old.tag(out) };
             for fellow in fellows {
-                out.order(&Order::Notify(text(fellow.vehicle), Notice::Cut(id, fellow.then)));
+                out.order(fellow.vehicle, fellow.key, &Order::Notify(Notice::Cut(id, fellow.then)));
             }
         }
     }

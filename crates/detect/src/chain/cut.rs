@@ -90,6 +90,7 @@ pub struct Fellow<'a> {
     /// `None` for a cut that may be made in this slice.
     pub cut: Option<CutId>,
     pub vehicle: &'a [u8],
+    pub key: u32,
     pub then: Share,
     /// Where it is at the end of slice `n`, if it has a segment.
     pub place: Option<Point>,

@@ -1,46 +1,69 @@
 //! Early warnings: sets of vehicles that lack only the next few slices to be a convoy.
 //!
-//! Let a warning look `W` slices ahead. A *prospect* has had a label in each of the last `D-W`
-//! slices, and moved in a quarter of them. Prospects with the same labels go to one reducer, each with its
-//! outlook, and are there clustered alone in each slice ahead.
+//! Let a warning look `W` slices ahead. A *runner* has had a label in each of the last `D-W` slices, and
+//! moved in a quarter of them. Runners with the same labels go to one reducer. Few such sets may be forming.
+//! It asks for those, gets their outlooks in the second round, and clusters each alone in each slice ahead.
 
 use convoy_core::{GroupId, Settings, Warning};
 use serde::{Deserialize, Serialize};
 
 use super::wire::text;
-use super::{Notice, Order, Reducer};
+use super::{Notice, Order, Reducer, wanted};
 use crate::track::Outlook;
 
-#[derive(Serialize, Deserialize)]
-pub struct Prospect<'a> {
+/// It is sent as it is.
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C, packed)]
+pub struct Runner {
     /// Stands for its labels in the last `D-W` slices.
     pub digest: u64,
-    /// Stands for those in the last `D`, if it has them all.
-    pub whole_digest: Option<u64>,
+    /// Stands for those in the last `D`.
+    pub whole_digest: u64,
+    /// 1 if it has them all, or else 0.
+    pub is_whole: u8,
     /// In how many of the last `D-W` it moved.
     pub moving: u8,
+}
+
+/// A runner whose set may be forming.
+#[derive(Serialize, Deserialize)]
+pub struct Prospect<'a> {
+    /// That of the runner.
+    pub digest: u64,
+    pub key: u32,
     /// Whether its group lingers, it has jumped, it is in a cut, or it was lately in a forming set.
     pub is_known: bool,
     pub vehicle: &'a [u8],
     pub outlook: Outlook,
 }
 
-pub fn warn(mut prospects: Vec<Prospect>, out: &mut Reducer) {
-    let settings = &out.settings.clone();
-    prospects.sort_unstable_by_key(|prospect| (prospect.digest, prospect.whole_digest));
-    for set in prospects.chunk_by(|a, b| a.digest == b.digest) {
-        let is_group = |same: &[Prospect]| {
-            same[0].whole_digest.is_some() && same.len() >= settings.group_size as usize
-        };
-        let holds_group = set.chunk_by(|a, b| a.whole_digest == b.whole_digest).any(is_group);
+/// Adds the sets that may be forming to a reducer's request.
+pub fn request(settings: &Settings, mut runners: Vec<Runner>, out: &mut Vec<u8>) {
+    runners.sort_unstable_by_key(|runner| runner.digest);
+    for set in runners.chunk_by_mut(|a, b| a.digest == b.digest) {
         let moving: usize = set.iter().map(|member| usize::from(member.moving)).sum();
         let segments = set.len() * (settings.duration_slices() - settings.warning_lead());
-        if holds_group || 2 * moving < segments || !settings.warning_sizes().contains(&set.len()) {
+        if 2 * moving < segments || !settings.warning_sizes().contains(&set.len()) {
             continue;
         }
+        set.sort_unstable_by_key(|runner| runner.whole_digest);
+        let is_group =
+            |same: &[Runner]| same[0].is_whole == 1 && same.len() >= settings.group_size as usize;
+        if !set.chunk_by(|a, b| a.whole_digest == b.whole_digest).any(is_group) {
+            wanted::request_digest(set[0].digest, out);
+        }
+    }
+}
+
+pub fn warn(mut prospects: Vec<Prospect>, out: &mut Reducer) {
+    let settings = &out.settings.clone();
+    prospects.sort_unstable_by_key(|prospect| prospect.digest);
+    for set in prospects.chunk_by(|a, b| a.digest == b.digest) {
         for forming in staying_together(settings, set) {
             let mut vehicles = Vec::from_iter(forming.iter().map(|member| text(member.vehicle)));
-            vehicles.iter().for_each(|it| out.order(&Order::Notify(it.clone(), Notice::Forming)));
+            forming
+                .iter()
+                .for_each(|it| out.order(it.vehicle, it.key, &Order::Notify(Notice::Forming)));
             if forming.iter().all(|member| !member.is_known) {
                 vehicles.sort_unstable();
                 let smallest = forming.iter().min_by_key(|member| member.vehicle);

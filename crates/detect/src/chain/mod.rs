@@ -33,13 +33,13 @@ use convoy_core::{Event, GroupEvent, Kind, Settings, ShardMap, Slice, Vehicle, W
 pub(crate) use confirm::is_under_way;
 pub(crate) use cut::{CutId, Fellow, Gait, Share};
 use cut::{Cuts, Needs};
-pub(crate) use forming::Prospect;
+pub(crate) use forming::{Prospect, Runner};
 pub(crate) use quiet::moving_max as quiet_moving_max;
 use sieve::Sieve;
 pub use wanted::Wanted;
 pub(crate) use wire::{
-    Assignment, Banner, Candidate, Course, Labels, Linger, NO_LABELS, Nominations, Notice, Order,
-    Preamble, SAME_LABELS, read_all,
+    Banner, Candidate, Course, Labels, Linger, NO_LABELS, Nominations, Notice, Order, Preamble,
+    SAME_LABELS, read_all,
 };
 
 /// Beyond so many messages a round, a second round costs more than it saves.
@@ -167,27 +167,32 @@ impl Reducer {
             block::decide(members, &cuts, self)?;
         }
         block::decide_together(&mut entangled, &cuts, self)?;
+        if self.is_waiting {
+            forming::warn(nominations.iter().flat_map(|it| wire::prospects(it)).collect(), self);
+        } else {
+            let runners = Vec::from_iter(nominations.iter().map(|it| wire::runners(it))).concat();
+            forming::request(&self.settings, runners, &mut request);
+        }
         if request.is_empty() && preamble.has_more {
             request.extend(wanted::NO_BLOCK);
         }
         self.is_waiting = !request.is_empty();
         self.events.sort_unstable_by(|a, b| a.id.cmp(&b.id));
-        forming::warn(nominations.iter().flat_map(|it| wire::prospects(it)).collect(), self);
         let warnings = self.warnings.drain(..).map(Event::Warning);
         Ok((self.events.drain(..).map(Event::Group).chain(warnings).collect(), request))
     }
 
     fn assign(&mut self, to: &Candidate, banner: Option<Banner>) {
-        self.order(&Order::Assign(Assignment { vehicle: wire::text(to.vehicle), banner }));
+        self.order(to.vehicle, to.key, &Order::Assign(banner));
     }
 
     fn notify(&mut self, to: &Candidate, notice: Notice) {
-        self.order(&Order::Notify(wire::text(to.vehicle), notice));
+        self.order(to.vehicle, to.key, &Order::Notify(notice));
     }
 
-    fn order(&mut self, order: &Order) {
-        let shard = self.map.shard_of(order.vehicle().as_bytes());
-        order.append_to(&mut self.assignments[shard]);
+    fn order(&mut self, vehicle: &[u8], key: u32, order: &Order) {
+        let answer = &mut self.assignments[self.map.shard_of(vehicle)];
+        postcard::to_io(&(key, order), answer).expect("a message is plain data");
     }
 
     /// The answer for each shard.

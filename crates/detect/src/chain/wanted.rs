@@ -34,6 +34,11 @@ pub fn request(members: &[Candidate], with_traces: bool, cuts: &Needs, out: &mut
     out.extend(tags.into_iter().flat_map(|tag| [digest, tag]).flat_map(u64::to_le_bytes));
 }
 
+/// Asks for what has a digest, and is tied to nothing.
+pub fn request_digest(digest: u64, out: &mut Vec<u8>) {
+    out.extend([digest; 2].into_iter().flat_map(u64::to_le_bytes));
+}
+
 /// For each digest and tag that is wanted, the first of those that it is tied to.
 pub struct Wanted(HashMap<u64, u64>);
 

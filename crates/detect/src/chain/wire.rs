@@ -1,8 +1,8 @@
 //! The messages between shards and reducers. They last for one slice and are never stored.
 //!
-//! A nomination is its [`Preamble`] (1 byte), its candidates, its prospects and its fellows in postcard, and
-//! the lengths of those two (4 bytes each). A candidate is a [`Head`], its vehicle's ID, its cluster (4 bytes) if it lingers,
-//! and its number (4 bytes) if it bears a banner.
+//! A nomination is its [`Preamble`] (1 byte) and its candidates. Then come its runners in the first round, or
+//! its prospects in postcard in the second; its fellows in postcard; and the lengths of those two (4 bytes each).
+//! A candidate is a [`Head`], its vehicle's ID, and its cluster (4 bytes) if it lingers.
 //! A banner follows its bearer, as a [`BannerHead`] and the vehicle in the group's ID, unless that is
 //! the bearer. Then come a [`Trace`], as its length (1 byte) and postcard, and the names of its cuts, as their
 //! count (2 bytes) and 8 bytes each. Numbers are little-endian.
@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes};
 use convoy_core::{GroupId, Kind, Point, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
-use super::{CutId, Fellow, Prospect, Scope, Share, reducer_of};
+use super::{CutId, Fellow, Prospect, Runner, Scope, Share, reducer_of};
 use crate::cells::{Label, NO_LABEL};
 use crate::track::Trace;
 
@@ -103,8 +103,8 @@ pub struct Candidate<'a> {
     /// Where it was at the end of slice `n`, if it has a segment.
     pub place: Option<Point>,
     pub vehicle: &'a [u8],
-    /// A number that no other vehicle has while its group lingers. Only a bearer's is sent.
-    pub number: Option<u32>,
+    /// No other vehicle has it in this slice, or while its group lingers.
+    pub key: u32,
     /// Its banner from slice `n-1` as it was sent, or nothing.
     pub sent_banner: &'a [u8],
     /// Likewise its trace.
@@ -119,6 +119,7 @@ struct Head {
     digest: u64,
     label: u64,
     old_label: u64,
+    key: u32,
     lat_e7: i32,
     lon_e7: i32,
     moving: u8,
@@ -236,6 +237,7 @@ impl Nominations {
             digest: candidate.digest.to_le(),
             label: candidate.label.to_le(),
             old_label: candidate.old_label.to_le(),
+            key: candidate.key.to_le(),
             lat_e7: place.lat_e7.to_le(),
             lon_e7: place.lon_e7.to_le(),
             moving: candidate.moving,
@@ -253,9 +255,6 @@ impl Nominations {
         out.extend_from_slice(candidate.vehicle);
         if candidate.lingers {
             out.extend_from_slice(&candidate.cluster.to_le_bytes());
-        }
-        if let Some(number) = candidate.number {
-            out.extend_from_slice(&number.to_le_bytes());
         }
         out
     }
@@ -301,6 +300,11 @@ impl Nominations {
         out.extend_from_slice(founder);
     }
 
+    pub fn add_runner(&mut self, runner: &Runner) {
+        let reducer = reducer_of(runner.digest, self.prospects.len());
+        self.prospects[reducer].extend_from_slice(bytemuck::bytes_of(runner));
+    }
+
     pub fn add_prospect(&mut self, prospect: &Prospect) {
         let reducer = reducer_of(prospect.digest, self.prospects.len());
         postcard::to_io(prospect, &mut self.prospects[reducer]).expect("a message is plain data");
@@ -336,6 +340,10 @@ pub fn fellows(nomination: &[u8]) -> impl Iterator<Item = Fellow<'_>> {
     read_all(split(nomination).2)
 }
 
+pub fn runners(nomination: &[u8]) -> &[Runner] {
+    bytemuck::cast_slice(split(nomination).1)
+}
+
 pub fn prospects(nomination: &[u8]) -> impl Iterator<Item = Prospect<'_>> {
     read_all(split(nomination).1)
 }
@@ -368,7 +376,6 @@ pub fn take_candidate<'a>(rest: &mut &'a [u8]) -> Option<Candidate<'a>> {
     let head: &Head = bytemuck::from_bytes(rest.split_off(..size_of::<Head>())?);
     let vehicle = rest.split_off(..usize::from(head.vehicle_bytes)).expect("a nomination is whole");
     let cluster = if head.flags & LINGERS > 0 { rest.get_u32_le() } else { NO_LABEL };
-    let number = (head.flags & BEARS_BANNER > 0).then(|| rest.get_u32_le());
     let banner_bytes = match head.flags & BEARS_BANNER {
         0 => 0,
         _ => size_of::<BannerHead>() + usize::from(rest[size_of::<BannerHead>() - 1]),
@@ -393,25 +400,11 @@ pub fn take_candidate<'a>(rest: &mut &'a [u8]) -> Option<Candidate<'a>> {
             lon_e7: i32::from_le(head.lon_e7),
         }),
         vehicle,
-        number,
+        key: u32::from_le(head.key),
         sent_banner,
         sent_trace,
         sent_cuts,
     })
-}
-
-/// Tells a vehicle to take up a banner, or to put its own down.
-#[derive(Serialize, Deserialize)]
-pub struct Assignment {
-    pub vehicle: Vehicle,
-    pub banner: Option<Banner>,
-}
-
-impl Assignment {
-    /// The order of application: a vehicle puts one banner down before it takes up another.
-    pub fn order(&self) -> (&Vehicle, bool) {
-        (&self.vehicle, self.banner.is_some())
-    }
 }
 
 /// What a vehicle must remember besides a banner.
@@ -430,21 +423,10 @@ pub enum Notice {
     Unheard,
 }
 
-/// One item of a reducer's answer to a shard.
+/// One item of a reducer's answer to a shard. It follows the key of the vehicle that it is for.
 #[derive(Serialize, Deserialize)]
 pub enum Order {
-    Assign(Assignment),
-    Notify(Vehicle, Notice),
-}
-
-impl Order {
-    pub fn vehicle(&self) -> &Vehicle {
-        match self {
-            Self::Assign(Assignment { vehicle, .. }) | Self::Notify(vehicle, _) => vehicle,
-        }
-    }
-
-    pub fn append_to(&self, out: &mut Vec<u8>) {
-        postcard::to_io(self, out).expect("a message is plain data");
-    }
+    /// To take up a banner, or to put its own down.
+    Assign(Option<Banner>),
+    Notify(Notice),
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use convoy_core::{Kind, Segment, Slice, Vehicle};
+use convoy_core::{Kind, Segment, Slice};
 use serde::{Deserialize, Serialize};
 
 use super::fleet::Slot;
@@ -83,14 +83,14 @@ impl Shard {
     }
 
     /// The vehicles that have no segment, for the first time since one of their cuts.
-    pub(super) fn newly_unheard(&self, segments: &Segments) -> Vec<Vehicle> {
+    pub(super) fn newly_unheard(&self, segments: &Segments) -> Vec<Slot> {
         let was_heard = |shares: &Shares| shares.iter().any(|(_, it)| it.unheard_in.is_none());
         let members = self.cuts.0.iter().filter(|(_, shares)| was_heard(shares));
         let slots = Vec::from_iter(members.map(|(&slot, _)| slot as usize));
         let mut unheard = Vec::new();
         self.visit(segments, &slots, |slot, segment, _| {
             if segment.is_none() {
-                unheard.push(self.fleet.records[slot].vehicle.clone());
+                unheard.push(slot as Slot);
             }
         });
         unheard
@@ -148,6 +148,7 @@ impl Shard {
         Fellow {
             cut,
             vehicle: self.fleet.records[slot].vehicle.as_bytes(),
+            key: self.key_of(past.slot),
             then,
             place: segment.map(|it| it.ends[1]),
             moving: past.moving,

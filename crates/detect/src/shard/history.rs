@@ -20,7 +20,7 @@ use convoy_core::Settings;
 use serde::{Deserialize, Serialize};
 
 pub use self::changes::Changes;
-pub use self::replay::{Past, Question, Replay, Runner};
+pub use self::replay::{Past, Question, Replay};
 pub use self::table::Table;
 use crate::cells::{Label, NO_LABEL};
 

@@ -5,7 +5,7 @@ use std::hint::black_box;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use convoy_core::{Segment, Vehicle};
+use convoy_core::Segment;
 use fearless_simd::Level;
 
 use super::fleet::Slot;
@@ -13,8 +13,8 @@ use super::history::{Changes, Judgements, Mark, Past, Question, Replay, set_bits
 use super::{Draft, Segments, Shard};
 use crate::cells::{Label, NO_LABEL};
 use crate::chain::{
-    Banner, Candidate, Labels, Linger, NO_LABELS, Nominations, Preamble, SAME_LABELS, Scope,
-    Wanted, is_under_way, quiet_moving_max, reducer_of,
+    Banner, Candidate, Labels, Linger, NO_LABELS, Nominations, Preamble, Runner, SAME_LABELS,
+    Scope, Wanted, is_under_way, quiet_moving_max, reducer_of,
 };
 use crate::track::Trace;
 use convoy_core::prefetch::prefetch;
@@ -23,7 +23,7 @@ use convoy_core::prefetch::prefetch;
 const PREFETCH_AHEAD: usize = 16;
 
 /// Looks up slots, which must ascend, in one pass over a map.
-fn reader<'a, T>(map: &'a BTreeMap<Slot, T>) -> impl FnMut(usize) -> Option<&'a T> {
+pub fn reader<'a, T>(map: &'a BTreeMap<Slot, T>) -> impl FnMut(usize) -> Option<&'a T> {
     let mut entries = map.iter().peekable();
     move |slot| {
         while entries.next_if(|(at, _)| (**at as usize) < slot).is_some() {}
@@ -37,12 +37,13 @@ pub struct Reserve {
     pub marks: Vec<Mark>,
     /// Those of the vehicles that either round may need, in order.
     pasts: Vec<Past>,
+    pub runners: Vec<(Slot, Runner)>,
     /// By slot, the marks that the second judgement follows.
     seconds: Vec<Mark>,
     /// The vehicles whose segment has a jump, in order.
-    pub jumps: Vec<(Slot, Vehicle)>,
+    pub jumps: Vec<Slot>,
     /// The members of cuts that have just fallen silent.
-    pub unheard: Vec<Vehicle>,
+    pub unheard: Vec<Slot>,
 }
 
 impl Reserve {
@@ -107,8 +108,7 @@ impl Shard {
     /// Whether a vehicle's segment has had a jump within the duration, this slice's included.
     #[inline]
     pub(super) fn has_jumped(&self, reserve: &Reserve, slot: Slot) -> bool {
-        self.jumped.contains_key(&slot)
-            || reserve.jumps.binary_search_by_key(&slot, |it| it.0).is_ok()
+        self.jumped.contains_key(&slot) || reserve.jumps.binary_search(&slot).is_ok()
     }
 
     /// Adds the labels of [`Self::second_segments`] to the slice's outcome.
@@ -144,10 +144,14 @@ impl Shard {
         };
         let Replay { pasts, runners, changes, seconds } =
             self.history.replay(Level::new(), &question);
-        let with_id = |slot: Slot| (slot, self.fleet.records[slot as usize].vehicle.clone());
-        let jumps = jumps.into_iter().map(with_id).collect();
-        let reserve =
-            Reserve { marks, pasts, seconds, jumps, unheard: self.newly_unheard(segments) };
+        let reserve = Reserve {
+            marks,
+            pasts,
+            runners,
+            seconds,
+            jumps,
+            unheard: self.newly_unheard(segments),
+        };
 
         let sent = chosen(&reserve.pasts, |past| {
             let has = |words: &[u64]| words[past.slot as usize / 64] >> (past.slot % 64) & 1 == 1;
@@ -160,7 +164,9 @@ impl Shard {
         let mut nominations = Nominations::new(preamble, reducers, sent.len());
         let mut cuts = reader(self.cuts.by_slot());
         let mut names = Vec::new();
+        let mut places = Vec::with_capacity(self.banners.len());
         self.each_candidate(segments, &reserve, &sent, |past, _, candidate, banner| {
+            places.extend(banner.and(candidate.place).map(|place| (past.slot, place)));
             let shares = cuts(past.slot as usize);
             // A member of a group that lingers ties it to a block only if it may be in a new group, or may
             // leave one behind: the quiet vehicles of a set that its cut held back.
@@ -175,12 +181,19 @@ impl Shard {
             let candidate = Candidate { sent_cuts: &names, ..candidate };
             nominations.add(reducer_of(candidate.digest, reducers), &candidate, banner);
         });
-        self.nominate_prospects(&reserve, &runners, &mut nominations);
+        reserve.runners.iter().for_each(|(_, runner)| nominations.add_runner(runner));
         let judgements = Judgements { first: changes, second: self.history.unrevised() };
-        (nominations.finish(), Draft { slice: self.next, judgements, reserve: Arc::new(reserve) })
+        let draft = Draft {
+            slice: self.next,
+            shards: self.shards,
+            judgements,
+            places: places.into_iter().collect(),
+            reserve: Arc::new(reserve),
+        };
+        (nominations.finish(), draft)
     }
 
-    /// Sends what the reducers still lack of the blocks and cuts that are wanted, and of the groups that linger.
+    /// Sends what the reducers still lack of the blocks, cuts and forming sets that are wanted, and of the groups that linger.
     pub fn recall(
         &self,
         segments: &Segments,
@@ -213,6 +226,7 @@ impl Shard {
                 nominations.add_fellow(reducer, &fellow);
             }
         });
+        self.send_prospects(reserve, wanted, &mut nominations);
         self.send_fellows(segments, reserve, wanted, &mut nominations);
         nominations.finish()
     }
@@ -248,7 +262,7 @@ impl Shard {
                 moving: past.moving,
                 place: segment.map(|segment| segment.ends[1]),
                 vehicle,
-                number: banner.map(|_| self.key_of(past.slot)),
+                key: self.key_of(past.slot),
                 has_jumped: self.has_jumped(reserve, past.slot),
                 was_cut_in_this_period: segment.is_none() && self.was_cut_in_this_period(past.slot),
                 ..Candidate::default()

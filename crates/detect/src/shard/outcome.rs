@@ -1,75 +1,101 @@
 //! Taking in a slice's outcome.
 //!
-//! An outcome holds the labels that changed and the banners that moved. It is a function of the
-//! slice alone, whatever the plan, the count of reducers, or the fixes that came after the seal.
+//! An outcome holds the labels that changed, the banners that moved and where their bearers are, all by slot.
+//! So a copy takes it in without looking at a vehicle. It is a function of the slice alone, whatever the
+//! plan, the count of reducers, or the fixes that came after the seal.
+
+mod legacy;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use convoy_core::{GroupId, Slice, Vehicle};
+use convoy_core::{GroupId, Point, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
+use super::fleet::Slot;
 use super::history::{Changes, Judgements};
-use super::nominate::Reserve;
-use crate::chain::{Assignment, Notice, Order, read_all};
+use super::nominate::{Reserve, reader};
+use crate::chain::{Banner, Notice, Order, read_all};
 
-const OUTCOME_VERSION: u8 = 3;
-/// Releases up to 0.3.0 wrote no [`Addendum`].
-const OUTCOME_VERSION_BARE: u8 = 2;
+const OUTCOME_VERSION: u8 = 4;
 
 #[derive(Serialize, Deserialize)]
 struct Outcome {
     version: u8,
     slice: Slice,
-    changes: Changes,
-    /// By vehicle.
-    assignments: Vec<Assignment>,
+    /// Those of the slice's own marks, and of the second marks of the slice that was judged again.
+    first: Changes,
+    second: Changes,
+    /// The banners to take up, or to put down. A vehicle puts one down before it takes up another.
+    assignments: Vec<(Slot, Option<Banner>)>,
+    /// In order.
+    notices: Vec<(Slot, Notice)>,
+    places: Places,
 }
 
-/// Follows an [`Outcome`].
-#[derive(Default, Serialize, Deserialize)]
-struct Addendum {
-    second: Changes,
-    /// By vehicle.
-    notices: Vec<(Vehicle, Notice)>,
+/// Where the bearers of the slice before are at the end of this one, if they have a segment. Each is its
+/// slot, latitude and longitude, little-endian.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Places(Bytes);
+
+impl FromIterator<(Slot, Point)> for Places {
+    fn from_iter<I: IntoIterator<Item = (Slot, Point)>>(places: I) -> Self {
+        let words = |(slot, Point { lat_e7, lon_e7 }): (Slot, Point)| {
+            [slot.to_le_bytes(), lat_e7.to_le_bytes(), lon_e7.to_le_bytes()]
+        };
+        let words = Vec::from_iter(places.into_iter().map(words));
+        Self(words.into_flattened().into_flattened().into())
+    }
+}
+
+impl Places {
+    fn iter(&self) -> impl Iterator<Item = (Slot, Point)> {
+        self.0.as_chunks().0.as_chunks().0.iter().map(|&[slot, lat, lon]| {
+            let place = Point { lat_e7: i32::from_le_bytes(lat), lon_e7: i32::from_le_bytes(lon) };
+            (Slot::from_le_bytes(slot), place)
+        })
+    }
 }
 
 /// An outcome that still lacks the reducers' answers.
 #[derive(Clone)]
 pub struct Draft {
     pub(super) slice: Slice,
+    /// The spacing of the shard's keys.
+    pub(super) shards: u32,
     pub(super) judgements: Judgements,
+    pub(super) places: Places,
     pub(super) reserve: Arc<Reserve>,
 }
 
 impl Draft {
     /// The outcome for the shard's log, given what each reducer returned for this shard.
     pub fn finish(self, orders: &[Bytes]) -> Bytes {
+        let Self { slice, shards, judgements: Judgements { first, second }, places, reserve } =
+            self;
         let (mut assignments, mut notices) = (Vec::new(), Vec::new());
-        for order in orders.iter().flat_map(|bytes| read_all(bytes)) {
+        for (key, order) in orders.iter().flat_map(|bytes| read_all::<(u32, Order)>(bytes)) {
             match order {
-                Order::Assign(assignment) => assignments.push(assignment),
-                Order::Notify(vehicle, notice) => notices.push((vehicle, notice)),
+                Order::Assign(banner) => assignments.push((key / shards, banner)),
+                Order::Notify(notice) => notices.push((key / shards, notice)),
             }
         }
-        assignments.sort_unstable_by(|a, b| a.order().cmp(&b.order()));
-        notices.extend(self.reserve.jumps.iter().map(|(_, it)| (it.clone(), Notice::Jump)));
-        notices.extend(self.reserve.unheard.iter().map(|it| (it.clone(), Notice::Unheard)));
+        assignments.sort_unstable_by_key(|(slot, banner)| (*slot, banner.is_some()));
+        notices.extend(reserve.jumps.iter().map(|&slot| (slot, Notice::Jump)));
+        notices.extend(reserve.unheard.iter().map(|&slot| (slot, Notice::Unheard)));
         notices.sort_unstable();
-        let Self { slice, judgements: Judgements { first: changes, second }, .. } = self;
-        let outcome = Outcome { version: OUTCOME_VERSION, slice, changes, assignments };
-        let whole = (outcome, Addendum { second, notices });
-        postcard::to_stdvec(&whole).expect("an outcome is plain data").into()
-    }
-}
-
-fn read(bytes: &[u8]) -> postcard::Result<(Outcome, Addendum)> {
-    match bytes.first() {
-        Some(&OUTCOME_VERSION) => postcard::from_bytes(bytes),
-        Some(&OUTCOME_VERSION_BARE) => Ok((postcard::from_bytes(bytes)?, Addendum::default())),
-        other => panic!("the outcome is of version {other:?}"),
+        let outcome = Outcome {
+            version: OUTCOME_VERSION,
+            slice,
+            first,
+            second,
+            assignments,
+            notices,
+            places,
+        };
+        postcard::to_stdvec(&outcome).expect("an outcome is plain data").into()
     }
 }
 
@@ -79,45 +105,51 @@ impl Shard {
     /// # Panics
     /// If the slice is not sealed, or the outcome is not this shard's for it.
     pub fn advance(&mut self, outcome: &[u8]) {
-        let (outcome, Addendum { second, notices }) = read(outcome).expect("the outcome is whole");
-        assert_eq!(outcome.slice, self.next, "the outcome is of another slice");
         assert!(self.next <= self.sealed, "slice {} is still open", self.next);
         self.merge_sealed();
-        let slot_of = |vehicle: Vehicle| {
-            self.fleet.find(vehicle.as_bytes()).expect("a candidate keeps its slot")
+        let outcome = match outcome.first() {
+            Some(&OUTCOME_VERSION) => postcard::from_bytes(outcome),
+            _ => legacy::read(self, outcome),
         };
-        for Assignment { vehicle, banner } in outcome.assignments {
+        let Outcome { slice, first, second, assignments, notices, places, .. } =
+            outcome.expect("the outcome is whole");
+        assert_eq!(slice, self.next, "the outcome is of another slice");
+        for (slot, banner) in assignments {
             match banner {
-                Some(banner) => self.banners.insert(slot_of(vehicle), banner),
-                None => self.banners.remove(&slot_of(vehicle)),
+                Some(banner) => self.banners.insert(slot, banner),
+                None => self.banners.remove(&slot),
             };
         }
-        self.lingering.retain(|_, linger| linger.since < outcome.slice);
-        for (vehicle, notice) in notices {
+        self.lingering.retain(|_, linger| linger.since < slice);
+        for (slot, notice) in notices {
             match notice {
-                Notice::Linger(linger) => _ = self.lingering.insert(slot_of(vehicle), linger),
-                Notice::Release => _ = self.lingering.remove(&slot_of(vehicle)),
-                Notice::Forming => _ = self.forming.insert(slot_of(vehicle), outcome.slice),
-                Notice::Jump => _ = self.jumped.insert(slot_of(vehicle), outcome.slice),
-                Notice::Cut(id, share) => self.cuts.add(slot_of(vehicle), id, share),
-                Notice::Unheard => self.cuts.note_unheard(slot_of(vehicle), outcome.slice),
+                Notice::Linger(linger) => _ = self.lingering.insert(slot, linger),
+                Notice::Release => _ = self.lingering.remove(&slot),
+                Notice::Forming => _ = self.forming.insert(slot, slice),
+                Notice::Jump => _ = self.jumped.insert(slot, slice),
+                Notice::Cut(id, share) => self.cuts.add(slot, id, share),
+                Notice::Unheard => self.cuts.note_unheard(slot, slice),
             }
         }
-        // Every replica can work out the places, so they need not go through the log.
-        let window = self.window();
-        self.banners.keys().for_each(|&slot| self.fleet.prefetch_fixes(slot));
-        let found = self.banners.iter_mut().filter(|(slot, _)| !self.lingering.contains_key(slot));
-        for (&slot, banner) in found {
-            // It has none if its group's other shards were lost. All groups are then about to be forgotten.
-            if let Some(segment) = self.fleet.fixes(slot, &self.rule).segment(&window) {
-                banner.place = segment.ends[1];
-            }
-        }
-        let judgements = Judgements { first: outcome.changes, second };
+        self.move_banners(&places);
+        let judgements = Judgements { first, second };
         self.shrink(&judgements);
         self.history.get_mut().push(judgements);
         self.change_at(self.next + 1);
         self.move_to(self.next + 1);
+    }
+
+    /// A group that lingers keeps the place where it was last found.
+    fn move_banners(&mut self, places: &Places) {
+        let (mut places, mut lingering) = (places.iter().peekable(), reader(&self.lingering));
+        for (&slot, banner) in &mut self.banners {
+            while places.next_if(|it| it.0 < slot).is_some() {}
+            if let Some((_, place)) = places.next_if(|it| it.0 == slot)
+                && lingering(slot as usize).is_none()
+            {
+                banner.place = place;
+            }
+        }
     }
 
     /// The work that [`Self::advance`] has left for the first reader of the labels. It needs no

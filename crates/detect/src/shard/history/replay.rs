@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::changes::Cursor;
 use super::{Changes, History, Mark, set_bits};
+use crate::chain::Runner;
 
 const TILE_SLOTS: usize = 512;
 
@@ -68,17 +69,6 @@ impl Past {
     }
 }
 
-/// A slot that had a label in each of the slices that a warning looks back at, and moved in a quarter of them.
-pub struct Runner {
-    pub slot: usize,
-    /// Of those labels.
-    pub digest: u64,
-    /// Of its labels in all `D` slices, if it has them.
-    pub whole_digest: Option<u64>,
-    /// In how many of the former it moved.
-    pub moving: u8,
-}
-
 /// What a replay is for.
 pub struct Question<'a> {
     /// Each slot's mark in slice `n`.
@@ -96,7 +86,7 @@ pub struct Question<'a> {
 pub struct Replay {
     /// Those of the candidates, and of the slots that are wanted.
     pub pasts: Vec<Past>,
-    pub runners: Vec<Runner>,
+    pub runners: Vec<(u32, Runner)>,
     /// From the marks of slice `n-1` to those of `n`.
     pub changes: Changes,
     /// The second marks of slice `n-R`, if there is such a slice.
@@ -235,7 +225,7 @@ impl History {
                     pasts.push(sums.past(question, first_slot, at % TILE_SLOTS));
                 }
                 for at in set_bits(with_flag(flags, RUNS)).map(|bit| 64 * word + bit) {
-                    runners.push(sums.runner(key, first_slot, at));
+                    runners.push(((first_slot + at) as u32, sums.runner(key, at)));
                 }
                 changed.push(with_flag(flags, HAS_CHANGED));
             }
@@ -307,13 +297,15 @@ impl Sums {
         }
     }
 
-    fn runner(&self, key: u64, first_slot: usize, at: usize) -> Runner {
-        let digest = link(link(key, self.late_words(at)), [both(self.second[at], self.now[at]), 0]);
+    fn runner(&self, key: u64, at: usize) -> Runner {
+        // Runners and blocks are asked for alike, so their digests are under different keys.
+        let digest =
+            link(link(!key, self.late_words(at)), [both(self.second[at], self.now[at]), 0]);
         let is_whole = self.flags[at] & IS_WHOLE != 0;
         Runner {
-            slot: first_slot + at,
             digest,
-            whole_digest: is_whole.then(|| link(digest, self.early_words(at))),
+            whole_digest: link(digest, self.early_words(at)),
+            is_whole: u8::from(is_whole),
             moving: self.lately_moving[at],
         }
     }

@@ -77,3 +77,22 @@ fn share(mark: Mark, slice: Slice) -> u64 {
     mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     mixed ^ mixed >> 31
 }
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::Settings;
+
+    use super::super::{Changes, Judgements};
+    use super::*;
+
+    #[test]
+    fn tags_are_those_of_earlier_releases() {
+        let mut history = History::new(&Settings::default());
+        for slice in 0..22 {
+            let changes = |label| Changes::between(&[], &[Mark::new(label, slice % 2 == 0)]);
+            history.push(Judgements { first: changes(slice / 3), second: changes(slice / 5) });
+        }
+        let tags = [Some(7), None].map(|key| history.old_digests(1_000, key));
+        assert_eq!(tags, [[(0, 17_687_271_760_133_549_291)], [(0, 16_983_859_074_949_331_704)]]);
+    }
+}
