@@ -4,7 +4,7 @@
 //! border segment then joins its nearest core. A ghost at the rim of the halo may be a core without
 //! looking like one, but it is too far out to be the neighbour of a segment that this part owns.
 
-use convoy_core::Settings;
+use convoy_core::{Segment, Settings};
 use fearless_simd::Simd;
 
 use super::Pieces;
@@ -12,7 +12,7 @@ use super::scale::Scale;
 use super::stitch::Piece;
 use super::sweep::{components, pairs};
 use super::tree::{Tree, item_of};
-use super::wire::{Rows, Stream, Tagged};
+use super::wire::{Rows, Stream};
 
 /// The pieces of all that the streams hold. Their origins are below `origins`.
 #[inline(always)]
@@ -22,38 +22,32 @@ pub fn pieces<S: Simd>(
     streams: &mut [Stream],
     origins: usize,
 ) -> Pieces {
-    // Each is tagged with its origin.
-    let mut segments = Vec::with_capacity(origins);
-    let mut keys = Vec::with_capacity(origins);
+    let mut rows = Rows::with_capacity(origins);
     for stream in streams {
-        let mut rows = Rows::default();
         stream.read_below(simd, Scale::new(settings.radius_m), Stream::END, &mut rows);
-        let tagged = |(segment, tag)| Tagged { segment, tag };
-        segments.extend(rows.segments.into_iter().zip(rows.origins).map(tagged));
-        keys.append(&mut rows.keys);
     }
-    find(settings, &segments, &keys, origins)
+    find(settings, &rows, origins)
 }
 
-fn find(settings: &Settings, segments: &[Tagged], keys: &[u32], origins: usize) -> Pieces {
-    let (is_core, nearest_cores) = classify(settings, segments);
-    let cores = Vec::from_iter(segments.iter().zip(is_core).filter(|it| it.1).map(|it| *it.0));
-    let (count, core_numbers) = components(settings.radius_m, &cores);
+fn find(settings: &Settings, rows: &Rows, origins: usize) -> Pieces {
+    let (is_core, nearest_cores) = classify(settings, &rows.segments);
+    let cores = Vec::from_iter((0..is_core.len()).filter(|&row| is_core[row]));
+    let core_segments = Vec::from_iter(cores.iter().map(|&row| rows.segments[row]));
+    let (count, core_numbers) = components(settings.radius_m, &core_segments);
     let mut found = Pieces {
         pieces: vec![Piece::EMPTY; count],
         numbers: vec![Pieces::NONE; origins],
         cores: vec![false; origins],
     };
-    for (core, number) in cores.iter().zip(core_numbers) {
-        found.numbers[core.tag as usize] = number;
-        found.cores[core.tag as usize] = true;
+    for (row, number) in cores.into_iter().zip(core_numbers) {
+        found.numbers[rows.origins[row] as usize] = number;
+        found.cores[rows.origins[row] as usize] = true;
     }
-    for ((tagged, &key), nearest_core) in segments.iter().zip(keys).zip(nearest_cores) {
-        let origin = tagged.tag as usize;
+    for ((&origin, &key), nearest_core) in rows.origins.iter().zip(&rows.keys).zip(nearest_cores) {
         if let Some(core) = nearest_core {
-            found.numbers[origin] = found.numbers[segments[core as usize].tag as usize];
+            found.numbers[origin as usize] = found.numbers[rows.origins[core as usize] as usize];
         }
-        if let Some(piece) = found.pieces.get_mut(found.numbers[origin] as usize) {
+        if let Some(piece) = found.pieces.get_mut(found.numbers[origin as usize] as usize) {
             piece.absorb(Piece::of(key));
         }
     }
@@ -61,7 +55,7 @@ fn find(settings: &Settings, segments: &[Tagged], keys: &[u32], origins: usize) 
 }
 
 /// Whether each segment is a core; and, for each border segment, its nearest core.
-fn classify(settings: &Settings, segments: &[Tagged]) -> (Vec<bool>, Vec<Option<u32>>) {
+fn classify(settings: &Settings, segments: &[Segment]) -> (Vec<bool>, Vec<Option<u32>>) {
     let (density, mut counts) = (settings.core_size() as usize, vec![1u32; segments.len()]);
     let mut unsure = pairs(settings.radius_m, segments, |a, b| {
         counts[a] += 1;
@@ -71,16 +65,16 @@ fn classify(settings: &Settings, segments: &[Tagged]) -> (Vec<bool>, Vec<Option<
 
     unsure.retain(|&index| !cores[index]);
     let searched = if unsure.is_empty() { &[] } else { segments };
-    let items = searched.iter().zip(0..).map(|(tagged, id)| item_of(&tagged.segment, id));
+    let items = searched.iter().zip(0..).map(|(segment, id)| item_of(segment, id));
     let (mut tree, mut near) = (Tree::new(settings.radius_m, items.collect()), Vec::new());
     for &index in &unsure {
-        tree.neighbours(&segments[index].segment, density, &mut near);
+        tree.neighbours(&segments[index], density, &mut near);
         cores[index] = near.len() == density;
     }
 
     let mut nearest = vec![None; segments.len()];
     let mut offer = |border: usize, core: usize| {
-        let rank = |core: usize| segments[core].segment.rank_from(&segments[border].segment);
+        let rank = |core: usize| segments[core].rank_from(&segments[border]);
         if nearest[border].is_none_or(|best| rank(core) < rank(best as usize)) {
             nearest[border] = Some(core as u32);
         }
@@ -91,7 +85,7 @@ fn classify(settings: &Settings, segments: &[Tagged]) -> (Vec<bool>, Vec<Option<
         _ => {}
     });
     for border in unsure.into_iter().filter(|&index| !cores[index]) {
-        tree.neighbours(&segments[border].segment, density, &mut near);
+        tree.neighbours(&segments[border], density, &mut near);
         let others = near.iter().map(|&id| id as usize);
         others.filter(|&other| cores[other]).for_each(|core| offer(border, core));
     }

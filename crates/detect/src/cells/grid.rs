@@ -5,9 +5,8 @@
 
 use std::ops::Range;
 
-use convoy_core::Point;
+use convoy_core::{Point, Segment};
 
-use super::wire::Tagged;
 use super::{lat_span_e7, lon_span_e7};
 
 const INDEX_BITS: u32 = 28;
@@ -48,8 +47,8 @@ pub struct Grid {
 
 impl Grid {
     /// Sorts at least one segment.
-    pub fn new(reach_m: f64, segments: &[Tagged]) -> Self {
-        let means = segments.iter().map(|tagged| tagged.segment.mean);
+    pub fn new(reach_m: f64, segments: &[Segment]) -> Self {
+        let means = segments.iter().map(|segment| segment.mean);
         assert!(means.len() < 1 << INDEX_BITS, "a part has fewer than 2^28 segments");
         let (mut south, mut north, mut west, mut east) = (i32::MAX, i32::MIN, i32::MAX, i32::MIN);
         for mean in means.clone() {

@@ -20,8 +20,8 @@ use super::sets::Sets;
 
 /// A stretch is left over if so many segments lie within reach to the west of one.
 const WINDOW_MAX: usize = 256;
-/// With more than this for most segments, the sweep over a grid is quicker.
-const WINDOW_USUAL_MAX: usize = 160;
+/// With more than this for a third of its segments, the sweep over a grid is quicker.
+const WINDOW_USUAL_MAX: usize = 112;
 /// One in so many segments is counted to tell that.
 const SAMPLE_STEP: usize = 16;
 /// How many places back are tried between two checks of the reach.
@@ -168,7 +168,7 @@ pub struct Strip {
 }
 
 impl Strip {
-    /// Whether most of a strip is too dense to gain from being linked here. It goes by a sample.
+    /// Whether a strip is too dense to gain from being linked here. It goes by a sample.
     pub fn is_dense(&mut self, gauge: &Gauge, segments: &[Segment]) -> bool {
         if segments.len() <= WINDOW_USUAL_MAX {
             return false;
@@ -183,7 +183,7 @@ impl Strip {
             counts[column.div_euclid(gauge.face_columns) as usize & (len - 1)] += 1;
         }
         let windows = counts.iter().map(|&count| count as usize * SAMPLE_STEP);
-        2 * windows.filter(|&window| window > WINDOW_USUAL_MAX).sum::<usize>() > segments.len()
+        3 * windows.filter(|&window| window > WINDOW_USUAL_MAX).sum::<usize>() > segments.len()
     }
 
     /// Joins all neighbours, but perhaps two that are both [left over](Self::left_over).

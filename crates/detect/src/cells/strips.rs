@@ -1,19 +1,21 @@
 //! A part's connected components, found strip by strip from south to north.
 //!
 //! The segments at a strip's northern rim are *carried* into the next, which joins the two strips' sets.
-//! What the strips leave over, and any strip that is dense throughout, goes to the [sweep](super::sweep) at
+//! What the strips leave over, and any strip that is dense, goes to the [sweep](super::sweep) at
 //! the end. So a crowd that lies in several strips is searched only once.
+
+use std::mem::take;
 
 use convoy_core::Segment;
 use fearless_simd::Simd;
 
+use super::Pieces;
 use super::scale::{Gauge, Scale};
 use super::sets::Sets;
 use super::stitch::Piece;
 use super::strip::Strip;
 use super::sweep;
-use super::wire::{Rows, Stream, Tagged};
-use super::{NO_LABEL, Pieces};
+use super::wire::{Rows, Stream};
 
 /// What is known of a row so far. One that is carried has either or both.
 #[derive(Clone, Copy, Default)]
@@ -26,10 +28,9 @@ struct Known {
 /// The segments among which links are still to be found.
 #[derive(Default)]
 struct LeftOver {
-    /// Each with its key, or with [`NO_LABEL`] if it has been counted in its set.
-    segments: Vec<Tagged>,
-    /// For each run of those that have not been counted, the index of the first and their origins.
-    uncounted: Vec<(usize, Vec<u32>)>,
+    segments: Vec<Segment>,
+    /// For each run of those that no set has counted, the index of the first, their keys and their origins.
+    uncounted: Vec<(usize, Vec<u32>, Vec<u32>)>,
     /// The index and the set of each that has one.
     in_sets: Vec<[u32; 2]>,
 }
@@ -155,10 +156,9 @@ impl Strips {
             }
         }
         let (carried, first) = (carried.len(), self.left_over.segments.len());
-        let tagged =
-            own.iter().zip(&self.rows.keys).map(|(&segment, &tag)| Tagged { segment, tag });
-        self.left_over.segments.extend(tagged);
-        self.left_over.uncounted.push((first, std::mem::take(&mut self.rows.origins)));
+        self.left_over.segments.extend_from_slice(own);
+        let (keys, origins) = (take(&mut self.rows.keys), take(&mut self.rows.origins));
+        self.left_over.uncounted.push((first, keys, origins));
         // A strip is higher than its rim, so nothing is carried twice.
         self.carried = keep_rim(&mut self.rows.segments, rim_e7, |row| Known {
             set: None,
@@ -167,15 +167,17 @@ impl Strips {
     }
 
     fn finish(mut self) -> Pieces {
+        // A crowd's strip was large, and the sweep can use its memory.
+        drop((self.rows, self.strip, self.row_sets));
         // The components of what is left over become further sets.
         let LeftOver { segments, uncounted, in_sets } = self.left_over;
         let (count, components) = sweep::components(self.scale.radius_m, &segments);
         let first_set = self.pieces.len() as u32;
         self.pieces.resize(self.pieces.len() + count, Piece::EMPTY);
-        for (first, origins) in uncounted {
-            for (index, origin) in (first..).zip(origins) {
+        for (first, keys, origins) in uncounted {
+            for ((index, key), origin) in (first..).zip(keys).zip(origins) {
                 let set = first_set + components[index];
-                self.pieces[set as usize].absorb(Piece::of(segments[index].tag));
+                self.pieces[set as usize].absorb(Piece::of(key));
                 self.sets[origin as usize] = set;
             }
         }
@@ -203,7 +205,7 @@ impl LeftOver {
     /// Adds a segment that has been counted in a set, and gives its index.
     fn add(&mut self, segment: Segment, set: u32) -> u32 {
         let index = self.segments.len() as u32;
-        self.segments.push(Tagged { segment, tag: NO_LABEL });
+        self.segments.push(segment);
         self.in_sets.push([index, set]);
         index
     }

@@ -19,7 +19,6 @@ use super::grid::{Entry, Grid};
 use super::lon_span_e7;
 use super::sets::Sets;
 use super::tree::{Tree, item_of};
-use super::wire::Tagged;
 use convoy_core::prefetch::prefetch;
 
 /// A stretch is crowded if more segments than this are within reach of one place in it.
@@ -29,7 +28,7 @@ const WIDE_CANDIDATES_MAX: usize = 128;
 const PREFETCH_AHEAD: usize = 32;
 
 /// The count of components, and the number of each segment's.
-pub fn components(radius_m: f64, segments: &[Tagged]) -> (usize, Vec<u32>) {
+pub fn components(radius_m: f64, segments: &[Segment]) -> (usize, Vec<u32>) {
     if segments.is_empty() {
         return (0, Vec::new());
     }
@@ -42,7 +41,7 @@ pub fn components(radius_m: f64, segments: &[Tagged]) -> (usize, Vec<u32>) {
         items.extend(ids.map(|id| {
             let ahead = entries.get(id + PREFETCH_AHEAD).map_or(0, |entry| entry.index());
             prefetch(segments.as_ptr().wrapping_add(ahead));
-            item_of(&segments[entries[id].index()].segment, id as u32)
+            item_of(&segments[entries[id].index()], id as u32)
         }));
     }
     Tree::new(radius_m, items).connect(&mut sets);
@@ -56,7 +55,11 @@ pub fn components(radius_m: f64, segments: &[Tagged]) -> (usize, Vec<u32>) {
 
 /// Calls `each` with the indexes of two neighbours, at most once a pair. It gives the indexes of
 /// the segments among which it may have missed pairs.
-pub fn pairs(radius_m: f64, segments: &[Tagged], mut each: impl FnMut(usize, usize)) -> Vec<usize> {
+pub fn pairs(
+    radius_m: f64,
+    segments: &[Segment],
+    mut each: impl FnMut(usize, usize),
+) -> Vec<usize> {
     if segments.is_empty() {
         return Vec::new();
     }
@@ -97,7 +100,7 @@ impl<F: FnMut(u32, u32)> Visitor for Lister<F> {
 /// comes with the slack that its reach allows for.
 fn sweep(
     radius_m: f64,
-    segments: &[Tagged],
+    segments: &[Segment],
     (grid, grid_slack): (&Grid, u16),
     visitor: &mut impl Visitor,
 ) -> Vec<Range<usize>> {
@@ -128,7 +131,7 @@ fn sweep(
 
 /// A segment's ID is its place in the grid's order.
 struct Sweep<'a> {
-    segments: &'a [Tagged],
+    segments: &'a [Segment],
     grid: &'a Grid,
     entries: &'a [Entry],
     /// The segments before this ID are on their way into the cache.
@@ -192,7 +195,7 @@ impl Sweep<'_> {
     fn visit_wide<S: Simd>(&mut self, simd: S, radius_m: f64, visitor: &mut impl Visitor) {
         let candidate = |id: usize| {
             let mut candidate = Candidate::default();
-            candidate.segment = self.segments[self.entries[id].index()].segment;
+            candidate.segment = self.segments[self.entries[id].index()];
             candidate.prepare(simd, &self.reach);
             candidate
         };
@@ -228,7 +231,7 @@ impl Sweep<'_> {
             let ahead = self.segments.as_ptr().wrapping_add(ahead);
             prefetch(ahead);
             prefetch(ahead.wrapping_byte_add(size_of::<Segment>() - 1));
-            candidate.segment = self.segments[entry.index()].segment;
+            candidate.segment = self.segments[entry.index()];
         }
         let mut furthest = i32x8::splat(simd, 0);
         for (candidate, id) in row.candidates.iter_mut().zip(ids.clone()) {

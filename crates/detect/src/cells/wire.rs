@@ -25,13 +25,6 @@ const SEGMENT_BYTES: usize = 21;
 /// How many segments ahead memory is fetched.
 const PREFETCH_AHEAD: usize = 4 * LANES;
 
-/// A segment with a number that its holder knows it by.
-#[derive(Clone, Copy)]
-pub struct Tagged {
-    pub segment: Segment,
-    pub tag: u32,
-}
-
 /// The lanes whose segments are not calm.
 #[inline(always)]
 pub fn are_lively<S: Simd>(Fields { start, end, mean, .. }: &Fields<S>) -> mask32x16<S> {
@@ -178,6 +171,14 @@ pub struct Rows {
 }
 
 impl Rows {
+    pub fn with_capacity(rows: usize) -> Self {
+        Self {
+            segments: Vec::with_capacity(rows),
+            keys: Vec::with_capacity(rows),
+            origins: Vec::with_capacity(rows),
+        }
+    }
+
     /// Drops the row that is so far from the end, and puts the last in its place.
     fn swap_remove_back(&mut self, from_end: usize) {
         self.segments.swap_remove(self.segments.len() - from_end);
