@@ -21,10 +21,12 @@ found it, its cause, the fix and what that cost.
 | [storing-in-bulk](storing-in-bulk.md) | Judging a fix from a short summary, storing in bulk, and checkpoints of trips as outcomes. |
 | [slice-cost](slice-cost.md) | What a slice costs to detect, and each attempt to lower it. |
 | [cell-plan](cell-plan.md) | Cutting the map into cells, and what crosses their edges. |
-| [clustering-kernel](clustering-kernel.md) | Finding neighbours and clusters within a cell. |
+| [clustering-kernel](clustering-kernel.md) | Finding neighbours and clusters within a cell. Extended by strips. |
+| [strips](strips.md) | Clustering strip by strip, from parcels that sources have sorted. |
 | [hot-spots](hot-spots.md) | Clustering 400,000 vehicles that are all within reach of each other. |
 | [crowds](crowds.md) | Measuring what a crowd adds to a slice's work. |
 | [chaining](chaining.md) | Turning cluster labels into groups, IDs and events in one round. |
+| [replayed-labels](replayed-labels.md) | Keeping only the changes of labels; outcomes that name slots. |
 | [quiet-vehicles](quiet-vehicles.md) | Leaving parked vehicles out of that round. |
 
 ## Routes and pace
