@@ -23,8 +23,9 @@ use convoy_core::prefetch::prefetch;
 const SAMPLE_POINTS: usize = 4096;
 /// At the usual rate of reports, this many fixes a slice make a shard of about 600 KB.
 const FIXES_A_SHARD: usize = 2_048;
-/// More shards than this scatter their segments in groups, since each message has a fixed cost.
-const SOURCES_MAX: usize = 64;
+/// Small shards scatter their segments in groups of about so many, which fit in a core's own cache. Each message,
+/// and each strip in it, has a fixed cost.
+const SEGMENTS_A_SOURCE: usize = 32_768;
 
 const NO_COLLISION: &str = "two digests under a random key are equal once in 2^64 pairs";
 
@@ -338,7 +339,9 @@ impl Local {
 
 /// Each shard's labels, aligned with its segments.
 pub fn label(settings: &Settings, plan: &Plan, segments: &[Segments]) -> Vec<Vec<Label>> {
-    let group = segments.len().div_ceil(SOURCES_MAX);
+    let count: usize = segments.iter().map(|it| it.keys().len()).sum();
+    let sources = (count / SEGMENTS_A_SOURCE).max(rayon::current_num_threads());
+    let group = segments.len().div_ceil(sources);
     let scatter = |group: &[Segments]| {
         if let [only] = group {
             return cells::scatter(plan, only.segments(), only.keys());

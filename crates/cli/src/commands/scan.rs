@@ -21,7 +21,6 @@ use crate::detection::{self, FileArgs};
 use crate::triage::{Triage, TriageArgs};
 use crate::{allocator, config};
 
-const PARTS_MIN: usize = 16;
 /// Detection pushes the census out of the cache, so the census takes many small slices at once.
 const CENSUS_FIXES_MIN: usize = 200_000;
 
@@ -179,8 +178,8 @@ impl Scan {
     }
 
     fn detect(&mut self) {
-        // Enough tasks to even out the threads, and to keep each task's data in the cache.
-        let parts = self.local.shards().len().min(PARTS_MIN.max(2 * rayon::current_num_threads()));
+        // Enough tasks to even out the threads. Each more makes all messages smaller, and so dearer.
+        let parts = self.local.shards().len().min(2 * rayon::current_num_threads());
         let segments = self.local.segments();
         self.watch.lap("segments");
         // Trips are not followed through a warm-up.
