@@ -122,7 +122,6 @@ fn detect(shards: &mut [Shard], mut segments: Vec<Segments>, meter: &mut Meter) 
     meter.weigh("outcomes", &outcomes);
     meter.map("7 advance", shards.iter_mut().zip(&outcomes), |(shard, o)| {
         shard.advance(o);
-        shard.settler()();
     });
     if slice % 6 == 0 {
         meter.map("9 unfiled", &mut *shards, |shard| shard.take_unfiled().each_run(|_, _| {}));

@@ -79,7 +79,7 @@ impl Shard {
             self.lingering.entry(slot).or_insert(carried);
         }
         let settings = change.settings;
-        self.history.defer(move |history| *history = history.reshaped(&settings));
+        self.history = self.history.reshaped(&settings).into();
         let radius_m_was = self.rule.strictest.radius_m;
         let radius_m_min = radius_m_was.min(settings.radius_m);
         self.legacy = Some(Legacy { from_slice: slice, unused: [0; 2], radius_m_min });

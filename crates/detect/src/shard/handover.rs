@@ -21,7 +21,6 @@ use super::Shard;
 use super::cuts::Shares;
 use super::fleet::{Fleet, Slot};
 use super::history::{History, Table};
-use crate::Deferred;
 use crate::chain::{Banner, Linger};
 
 const PLAIN: &str = "a vector takes any length";
@@ -260,7 +259,7 @@ impl Shard {
 
     /// Forgets every vehicle, and returns the fleet that it had.
     fn clear(&mut self) -> Fleet {
-        self.history = Deferred::new(History::new(self.settings()));
+        self.history = Arc::new(History::new(self.settings()));
         self.banners.clear();
         self.lingering.clear();
         self.forming.clear();
@@ -284,8 +283,7 @@ impl Shard {
             self.cuts.set(self.fleet.find(vehicle.as_bytes()).expect("it has a profile"), shares);
         }
         let history = table.into_history(self.settings(), self.slots());
-        self.has_labels = history.has_labels();
-        self.history = Deferred::new(history);
+        self.history = Arc::new(history);
         self.fit_slots();
         self.store_tracks(tracks);
         self.touched = Vec::new();

@@ -40,9 +40,9 @@ use std::sync::Arc;
 use convoy_core::{Fix, Millis, Point, SHARDS_MAX, Settings, SettingsChange, Slice};
 use fearless_simd::Level;
 
+use crate::Edition;
 use crate::chain::{Banner, Linger};
 use crate::track::{Instants, Judgement};
-use crate::{Deferred, Edition};
 use fixes::{Rule, Window};
 use fleet::{Fleet, Slot};
 use handover::Holding;
@@ -85,9 +85,8 @@ pub struct Shard {
     reloaded: Vec<Vec<merge::Arrival>>,
     merged_span_ms: Option<[Millis; 2]>,
     receipts: receipts::Receipts,
-    history: Deferred<History>,
-    /// Whether slice `next - 1` has any label, which can so be known without settling the history.
-    has_labels: bool,
+    /// A [`Capture`] shares it while it is being saved.
+    history: Arc<History>,
     /// The groups of slice `next - 1` whose smallest member is here, by that member's slot.
     banners: BTreeMap<Slot, Banner>,
     /// The members of the groups that linger; and after a change of settings, of any group.
@@ -134,8 +133,7 @@ impl Shard {
             reloaded: Vec::new(),
             merged_span_ms: None,
             receipts: Default::default(),
-            history: Deferred::new(History::new(&settings)),
-            has_labels: false,
+            history: Arc::new(History::new(&settings)),
             banners: BTreeMap::new(),
             lingering: BTreeMap::new(),
             forming: BTreeMap::new(),
@@ -215,7 +213,7 @@ impl Shard {
     /// The furthest that [`Self::skip_to`] may go: the first slice that is open, or that may have a
     /// segment or an event here.
     pub fn idle_until(&self) -> Slice {
-        if self.has_labels || !self.lingering.is_empty() {
+        if self.history.has_labels() || !self.lingering.is_empty() {
             return self.next;
         }
         let mut arrivals = self.arrivals.iter().map(|(&from, &last)| (from.max(self.next), last));
@@ -243,7 +241,7 @@ impl Shard {
             let stop = self.coming.front().map_or(next, |(change, _)| change.from_slice.min(next));
             // After one duration, nothing is left in the history to roll out.
             for _ in (self.next..stop).take(self.settings().duration_slices()) {
-                self.history.get_mut().push(Judgements::default());
+                Arc::make_mut(&mut self.history).push(Judgements::default());
             }
             self.change_at(stop);
             self.move_to(stop);
@@ -256,8 +254,7 @@ impl Shard {
     pub fn forget_until(&mut self, next: Slice) {
         self.seal(next - 1);
         self.merge_sealed();
-        self.history = Deferred::new(History::new(self.settings()));
-        self.has_labels = false;
+        self.history = Arc::new(History::new(self.settings()));
         self.forget_groups();
         self.forming.clear();
         self.jumped.clear();
@@ -280,7 +277,7 @@ impl Shard {
         if kept < self.slots() - self.slots() / 4 {
             self.fleet.shrink_to(kept);
             self.fit_slots();
-            self.history.get_mut().shrink_to(kept);
+            Arc::make_mut(&mut self.history).shrink_to(kept);
         }
     }
 
@@ -299,7 +296,6 @@ impl Shard {
         self.next = next;
         self.set_floor(floor_ms);
         let history = &*self.history;
-        self.has_labels = history.has_labels();
         let pause = self.rule.settings.warning_pause();
         self.forming.retain(|_, slice| next - *slice <= pause);
         let duration = self.rule.settings.duration_slices() as Slice;

@@ -134,7 +134,7 @@ impl Shard {
         self.move_banners(&places);
         let judgements = Judgements { first, second };
         self.shrink(&judgements);
-        self.history.get_mut().push(judgements);
+        Arc::make_mut(&mut self.history).push(judgements);
         self.change_at(self.next + 1);
         self.move_to(self.next + 1);
     }
@@ -150,13 +150,6 @@ impl Shard {
                 banner.place = place;
             }
         }
-    }
-
-    /// The work that [`Self::advance`] has left for the first reader of the labels. It needs no
-    /// access to the shard, so another thread can do it beforehand.
-    pub fn settler(&self) -> impl FnOnce() + Send + use<> {
-        let history = self.history.clone();
-        move || history.settle()
     }
 
     /// Gives each group whose smallest member is a key of `ids` that ID.

@@ -1,6 +1,7 @@
 //! Saving a shard without its fixes, which the archive already holds.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use convoy_core::time::TIME_END_MS;
@@ -13,8 +14,8 @@ use super::fleet::{Fleet, Slot};
 use super::handover::Holding;
 use super::history::{History, Judgements, SavedFirsts, SavedHistory};
 use super::{SHARDS_MAX, Shard};
+use crate::Edition;
 use crate::chain::{Banner, Linger};
-use crate::{Deferred, Edition};
 
 const SNAPSHOT_VERSION: u8 = 7;
 /// Release 0.6.1 wrote no [`Extension`].
@@ -84,7 +85,7 @@ type Snapshot = ((Head, SavedHistory, Tail), (SavedFirsts, Addendum), Jumped, Op
 type Jumped = BTreeMap<Slot, Slice>;
 
 /// A shard as it was, with the slow part of saving it still to do.
-pub struct Capture(Head, Deferred<History>, Tail, Addendum, Jumped, Holding, Extension);
+pub struct Capture(Head, Arc<History>, Tail, Addendum, Jumped, Holding, Extension);
 
 impl Capture {
     /// Everything but the fixes. Replicas at the same log entry give the same bytes.
@@ -187,8 +188,7 @@ impl Shard {
             sealed,
             floor_ms: saved.floor_ms,
             fleet: Fleet::from_slots(&vehicles),
-            has_labels: history.has_labels(),
-            history: Deferred::new(history),
+            history: Arc::new(history),
             banners: tail.banners.into_iter().collect(),
             arrivals: tail.arrivals,
             lingering,

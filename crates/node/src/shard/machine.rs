@@ -226,11 +226,10 @@ impl State {
         }
         *self.segments.get_mut() = None;
         *self.assessment.get_mut() = None;
-        let (settle_labels, trips) = (self.shard.settler(), self.trips.clone());
+        let trips = self.trips.clone();
         let settle_sleepers = self.sleepers.settler();
         move || {
             settle_sleepers();
-            settle_labels();
             trips.settle();
         }
     }

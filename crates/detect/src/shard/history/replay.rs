@@ -242,7 +242,7 @@ impl History {
         let span = whole + second_counts + 1 - question.lead as u16;
         let runners_span = if question.lead == 0 { u16::MAX } else { span };
         let anchors = if question.lead == 0 { &sums.late.start } else { &sums.early.start };
-        for at in 0..TILE_SLOTS {
+        for (at, &anchor) in anchors.iter().enumerate() {
             let (oldest, first, second) = (sums.oldest[at], sums.first[at], sums.second[at]);
             let (newest, now) = (sums.newest[at], sums.now[at]);
             let late = sums.late.counts[at] + sums.fresh.counts[at];
@@ -251,7 +251,7 @@ impl History {
 
             let is_whole = (late + sums.early.counts[at]) & 0xff == whole;
             let holds_on = now.has_label_of(newest) & second.has_label_of(newest);
-            let held_on = oldest.has_label_of(anchors[at]) & first.has_label_of(newest);
+            let held_on = oldest.has_label_of(anchor) & first.has_label_of(newest);
             let may_be_in_a_group =
                 now.is_some() & second.is_some() | oldest.is_some() & first.is_some();
             let is_quiet = holds_on & held_on & (moving <= question.moving_max);
