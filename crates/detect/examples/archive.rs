@@ -54,7 +54,8 @@ fn filled_shard(options: &TrafficOptions) -> Shard {
     for (now_ms, second) in (START_MS..end_ms).step_by(1_000).zip(seconds) {
         if settings.closed_at(now_ms) > shard.sealed() || (now_ms - START_MS) % 10_000 == 0 {
             shard.merge();
-            shard.seal(settings.closed_at(now_ms));
+            // This lets old fixes expire, as detecting the slice would.
+            shard.forget_until(settings.closed_at(now_ms) + 1);
         }
         if now_ms == end_ms - 60_000 {
             shard.take_unfiled();
@@ -93,6 +94,13 @@ fn main() {
         timed("gather and pack", fixes, || unfiled.each_run(|id, rows| encoder.push(id, rows)));
         let packed = timed("order by ID", fixes, || encoder.finish());
         let coded = timed("recode, as a first merge does", fixes, || recode(&packed).unwrap());
+        let mut restored = Shard::load(&shard.capture().save()).expect("it was just saved");
+        timed("reload, as a restart does", fixes, || {
+            for tracks in decode_tracks(&packed, restored.floor_ms()).expect("it is a file") {
+                restored.reload(tracks.expect("it is whole").iter());
+            }
+            restored.tidy();
+        });
         for (form, file) in [("packed", packed), ("coded", coded)] {
             let blocks = decode_tracks(&file, Millis::MIN).expect("it is a file");
             timed(&format!("decode the {form} file"), fixes, || {

@@ -4,20 +4,23 @@
 //! slot, its two times, and any speed, heading and accuracy. A fix is kept *whole* if it has alarms, or if
 //! its track is about to lose it, as when its vehicle moves to another shard.
 
-use convoy_core::{Fix, Millis, Vehicle};
+use convoy_core::{Fix, Millis, Point, Vehicle};
 
 use super::Shard;
-use super::fixes::Rule;
+use super::fixes::{Fixes, Rule};
 use super::fleet::{Fleet, Slot};
+use super::page::PAGE_SLOTS;
+use super::tracks::Tracks;
 use crate::blocks::{BLOCK_LEN, Column, get_block, put_block};
 
 /// The receipts of so many slots lie together. A minute's are sorted within a core's cache.
 const BUCKET_SLOTS: usize = 4_096;
-/// The slot within its bucket, `received` from the base, the delay, the speed, the heading and the
-/// accuracy. -1 stands for none.
+/// The slot within its bucket, `received` from the base, the delay, and the rest of a [`Receipt`].
 const COLUMNS: usize = 6;
 const BLOCK_BYTES_MAX: usize = COLUMNS * (size_of::<Column>() + 5);
 const CHUNK_BYTES: usize = 16 << 10;
+/// How many slots ahead a track is fetched. Its place is fetched twice as far ahead.
+const PREFETCH_AHEAD: Slot = 16;
 
 /// A fix and its `received` time.
 type Row = (Fix, Millis);
@@ -45,8 +48,9 @@ struct Bucket {
 struct Receipt {
     time_ms: i32,
     received_ms: i32,
-    speed_cms: Option<u16>,
-    heading_cdeg: Option<u16>,
+    /// This and the heading are one more than their values, or 0 for none.
+    speed: u32,
+    heading: u16,
     /// 0 for none.
     accuracy_m: u16,
 }
@@ -54,14 +58,24 @@ struct Receipt {
 impl Receipt {
     #[inline(always)]
     fn at(columns: &[Column; COLUMNS], row: usize) -> Self {
-        let [_, received_ms, delay_ms, speed, heading, accuracy] = columns;
+        let [_, received_ms, delay_ms, speed, heading, accuracy_m] = columns;
         Self {
             time_ms: received_ms[row] - delay_ms[row],
             received_ms: received_ms[row],
-            speed_cms: speed[row].try_into().ok(),
-            heading_cdeg: heading[row].try_into().ok(),
-            accuracy_m: accuracy[row].max(0) as u16,
+            speed: speed[row] as u32,
+            heading: heading[row] as u16,
+            accuracy_m: accuracy_m[row] as u16,
         }
+    }
+
+    /// Its row, but for the position.
+    #[inline(always)]
+    fn row(self, base_ms: Millis) -> Row {
+        let mut fix = Fix::new(base_ms + Millis::from(self.time_ms), Point::default());
+        fix.speed_cms = self.speed.checked_sub(1).map(|speed| speed as u16);
+        fix.heading_cdeg = self.heading.checked_sub(1);
+        fix.state_accuracy(100 * i64::from(self.accuracy_m));
+        (fix, base_ms + Millis::from(self.received_ms))
     }
 }
 
@@ -97,26 +111,32 @@ struct Sorted {
     /// Where each slot's receipts end.
     ends: Vec<u32>,
     receipts: Vec<Receipt>,
+    /// In the order of their arrival, each with its place in the bucket.
+    unsorted: Vec<Receipt>,
+    places: Vec<u16>,
 }
 
 impl Sorted {
     /// A counting sort.
     fn fill(&mut self, bucket: &Bucket) {
-        let (Self { ends, receipts }, mut total) = (self, 0);
+        let Self { ends, receipts, unsorted, places } = self;
+        unsorted.clear();
+        places.clear();
+        bucket.each_block(|columns, rows| {
+            places.extend(columns[0][..rows].iter().map(|&place| place as u16));
+            unsorted.extend((0..rows.min(BLOCK_LEN)).map(|row| Receipt::at(columns, row)));
+        });
         ends.clear();
         ends.resize(BUCKET_SLOTS, 0);
-        bucket.each_block(|[slots, ..], rows| {
-            slots[..rows].iter().for_each(|&slot| ends[slot as usize] += 1)
-        });
+        places.iter().for_each(|&place| ends[usize::from(place)] += 1);
+        let mut total = 0;
         ends.iter_mut().for_each(|count| total += std::mem::replace(count, total));
-        receipts.resize(total as usize, Receipt::default());
-        bucket.each_block(|columns, rows| {
-            for row in 0..rows {
-                let end = &mut ends[columns[0][row] as usize];
-                receipts[*end as usize] = Receipt::at(columns, row);
-                *end += 1;
-            }
-        });
+        receipts.resize(unsorted.len(), Receipt::default());
+        for (&place, &receipt) in places.iter().zip(&*unsorted) {
+            let end = &mut ends[usize::from(place)];
+            receipts[*end as usize] = receipt;
+            *end += 1;
+        }
     }
 }
 
@@ -137,9 +157,9 @@ impl Receipts {
             self.buckets.resize(number + 1, Bucket::EMPTY);
         }
         let bucket = &mut self.buckets[number];
-        let code = |value: Option<u16>| value.map_or(-1, i32::from);
-        let [speed, heading, accuracy] =
-            [code(fix.speed_cms), code(fix.heading_cdeg), code(fix.accuracy_m())];
+        let code = |value: Option<u16>| value.map_or(0, |value| i32::from(value) + 1);
+        let (speed, heading) = (code(fix.speed_cms), code(fix.heading_cdeg));
+        let accuracy = fix.accuracy_m().map_or(0, i32::from);
         let values = [place as i32, after_ms as i32, delay_ms as i32, speed, heading, accuracy];
         for (column, value) in bucket.open.iter_mut().zip(values) {
             column[bucket.open_len] = value;
@@ -165,7 +185,7 @@ impl Receipts {
     pub fn carry_over(&mut self, rule: &Rule, [old, new]: [&Fleet; 2], floor_ms: Millis) {
         let whole = std::mem::take(&mut self.whole);
         let former = std::mem::replace(self, Self { whole, ..Self::default() });
-        former.each_slot(old, rule, |slot, rows| {
+        former.each_slot(&old.tracks, rule, |slot, rows| {
             let vehicle = &old.records[slot as usize].vehicle;
             let new_slot = new.find(vehicle.as_bytes());
             for &(fix, received_ms) in rows {
@@ -179,15 +199,20 @@ impl Receipts {
 
     /// Visits each slot that has receipts, in order, with the fixes that they stand for.
     #[inline]
-    fn each_slot(self, fleet: &Fleet, rule: &Rule, mut visit: impl FnMut(Slot, &[Row])) {
+    fn each_slot(self, tracks: &Tracks, rule: &Rule, mut visit: impl FnMut(Slot, &[Row])) {
         let (mut sorted, mut rows) = (Sorted::default(), Vec::new());
+        let slots = (tracks.pages().len() * PAGE_SLOTS) as Slot;
         for (first, bucket) in (0..).step_by(BUCKET_SLOTS).zip(self.buckets) {
             sorted.fill(&bucket);
             let mut start = 0;
             for (slot, &end) in (first..).zip(&sorted.ends) {
+                if slot + 2 * PREFETCH_AHEAD < slots {
+                    tracks.prefetch_place(slot + 2 * PREFETCH_AHEAD);
+                    tracks.prefetch_fixes(slot + PREFETCH_AHEAD);
+                }
                 let own = &mut sorted.receipts[start..end as usize];
                 if !own.is_empty() {
-                    complete(fleet, rule, slot, self.base_ms, own, &mut rows);
+                    complete(tracks.fixes(slot, rule), self.base_ms, own, &mut rows);
                     visit(slot, &rows);
                 }
                 start = end as usize;
@@ -197,34 +222,27 @@ impl Receipts {
 }
 
 /// Makes `rows` the fixes that a slot's receipts stand for, in time order.
-#[inline]
-fn complete(
-    fleet: &Fleet,
-    rule: &Rule,
-    slot: Slot,
-    base_ms: Millis,
-    receipts: &mut [Receipt],
-    rows: &mut Vec<Row>,
-) {
-    rows.clear();
+#[inline(always)]
+fn complete(track: Fixes, base_ms: Millis, receipts: &mut [Receipt], rows: &mut Vec<Row>) {
     receipts.sort_unstable_by_key(|receipt| receipt.time_ms);
-    let Some(first) = receipts.first() else { return };
-    let mut track = fleet.fixes(slot, rule).since(base_ms + Millis::from(first.time_ms));
-    rows.extend(receipts.iter().map(
-        |&Receipt { time_ms, received_ms, speed_cms, heading_cdeg, accuracy_m }| {
-            let stored = track.find(|fix| fix.time_ms == base_ms + Millis::from(time_ms));
-            let mut fix =
-                Fix { speed_cms, heading_cdeg, ..stored.expect("a receipt's fix is stored") };
-            fix.state_accuracy(100 * i64::from(accuracy_m));
-            (fix, base_ms + Millis::from(received_ms))
-        },
-    ));
+    rows.clear();
+    rows.extend(receipts.iter().map(|receipt| receipt.row(base_ms)));
+    // They are nearly always the track's last fixes, so from its end nothing has to be sought.
+    let mut stored = track.latest_first();
+    for (fix, _) in rows.iter_mut().rev() {
+        let found = stored.find(|it| it.time_ms == fix.time_ms);
+        fix.point = found.expect("a receipt's fix is stored").point;
+    }
 }
 
 /// Saved fixes as they were at some instant, with the slow part of gathering them still to do.
 pub struct Unfiled {
     rule: Rule,
-    fleet: Fleet,
+    /// It shares its pages with the shard, until that changes them.
+    tracks: Tracks,
+    /// Each slot's ID, side by side, and where each starts and the last ends.
+    ids: Vec<u8>,
+    id_bounds: Vec<usize>,
     receipts: Receipts,
 }
 
@@ -235,12 +253,12 @@ impl Unfiled {
 
     /// Visits each fix once, in runs of one vehicle's. Nearly every vehicle has one run, in time order.
     pub fn each_run(self, mut visit: impl FnMut(&[u8], &[Row])) {
-        let Self { rule, fleet, mut receipts } = self;
+        let Self { rule, tracks, ids, id_bounds, mut receipts } = self;
         let mut whole = std::mem::take(&mut receipts.whole);
-        receipts.each_slot(&fleet, &rule, |slot, rows| {
-            visit(fleet.records[slot as usize].vehicle.as_bytes(), rows);
+        receipts.each_slot(&tracks, &rule, |slot, rows| {
+            let (start, end) = (id_bounds[slot as usize], id_bounds[slot as usize + 1]);
+            visit(&ids[start..end], rows);
         });
-        // Their order so far depends on when this copy merged.
         whole.sort_unstable_by(|(a, a_row), (b, b_row)| {
             (a, a_row.0.time_ms).cmp(&(b, b_row.0.time_ms))
         });
@@ -252,7 +270,7 @@ impl Unfiled {
 
 impl Shard {
     /// Takes the fixes that [`Self::take_packed`] and [`Self::judge_packed`] have saved since the
-    /// last call. It copies the tracks.
+    /// last call.
     pub fn take_unfiled(&mut self) -> Unfiled {
         self.merge();
         let receipts = std::mem::take(&mut self.receipts);
@@ -278,7 +296,7 @@ impl Shard {
                     |row: &usize| columns[0][*row] as usize == slot as usize % BUCKET_SLOTS;
                 own.extend((0..len).filter(is_own).map(|row| Receipt::at(columns, row)));
             });
-            complete(&self.fleet, &self.rule, slot, *base_ms, &mut own, &mut rows);
+            complete(self.fleet.fixes(slot, &self.rule), *base_ms, &mut own, &mut rows);
             whole.extend(rows.into_iter().map(|row| (vehicle.clone(), row)));
         }
         self.with_tracks(Receipts { whole, ..Receipts::default() })
@@ -294,8 +312,18 @@ impl Shard {
     }
 
     fn with_tracks(&self, receipts: Receipts) -> Unfiled {
-        let fleet = if receipts.len > 0 { self.fleet.clone() } else { Fleet::default() };
-        Unfiled { rule: self.rule, fleet, receipts }
+        let (tracks, records) = match receipts.len {
+            0 => (Tracks::default(), &[][..]),
+            _ => (self.fleet.tracks.clone(), &self.fleet.records[..]),
+        };
+        let mut ids = Vec::with_capacity(records.len() * 16);
+        let mut id_bounds = Vec::with_capacity(records.len() + 1);
+        id_bounds.push(0);
+        for record in records {
+            ids.extend_from_slice(record.vehicle.as_bytes());
+            id_bounds.push(ids.len());
+        }
+        Unfiled { rule: self.rule, tracks, ids, id_bounds, receipts }
     }
 
     /// Lets the fixes before an instant expire.

@@ -227,14 +227,14 @@ pub fn unpack(bytes: &mut &[u8], base_ms: Millis, rows: &mut Vec<Row>) -> Option
     let mut point = Point { lat_e7: reader.take(32) as i32, lon_e7: reader.take(32) as i32 };
     let first = rows.len();
     rows.push(row_of(time_ms, point, reader.take_pair([0, time_widths[1]])[1]));
-    rows.extend((1..count).map(|_| {
+    for _ in 1..count {
         let [step, delay] = reader.take_pair(time_widths);
         let [north, east] = reader.take_pair(move_widths);
         time_ms = time_ms.wrapping_add(least_step_ms).wrapping_add_unsigned(step);
         point.lat_e7 = point.lat_e7.wrapping_add(unfold(north) as i32);
         point.lon_e7 = point.lon_e7.wrapping_add(unfold(east) as i32);
-        row_of(time_ms, point, delay)
-    }));
+        rows.push(row_of(time_ms, point, delay));
+    }
     if has_details {
         let [motion_widths, alarm_widths] = take_widths(&mut reader)?;
         let value = |code: u64| code.checked_sub(1).map(|value| value as u16);
