@@ -53,29 +53,16 @@ fn stamps<S: Simd>(simd: S, words: &[u64]) -> u32x16<S> {
     high >> (STAMP_SHIFT - u32::BITS)
 }
 
-/// How many of the first `len` fixes are below each bound, none of which is above `highest`.
+/// Gives how many of the first `len` fixes, but of [`RUN`] at most, are below a stamp.
 #[inline(always)]
-fn count_below<S: Simd>(
-    simd: S,
-    words: &[u64],
-    len: usize,
-    bounds: &[u32; 8],
-    highest: u32,
-) -> [usize; 8] {
-    let (mut counts, mut done) = ([0; 8], 0);
-    loop {
-        let run: &[u64; RUN] = words[done..].first_chunk().expect("words follow");
-        let (low, high) = (stamps(simd, &run[..16]), stamps(simd, &run[16..]));
-        let exist = !u64::MAX.unbounded_shl((len - done) as u32);
-        for at in 0..8 {
-            let below =
-                low.simd_lt(bounds[at]).to_bitmask() | high.simd_lt(bounds[at]).to_bitmask() << 16;
-            counts[at] += (below & exist).count_ones() as usize;
-        }
-        done += RUN;
-        if (done >= len) | (stamp_of(run[RUN - 1]) >= highest) {
-            return counts;
-        }
+fn counter<S: Simd>(simd: S, words: &[u64], len: usize) -> impl Fn(u32) -> usize {
+    let run: &[u64; RUN] = words.first_chunk().expect("words follow");
+    let (low, high) = (stamps(simd, &run[..16]), stamps(simd, &run[16..]));
+    let past_the_end = 1 << len.min(RUN);
+    #[inline(always)]
+    move |stamp| {
+        let later = low.simd_ge(stamp).to_bitmask() | high.simd_ge(stamp).to_bitmask() << 16;
+        (later | past_the_end).trailing_zeros() as usize
     }
 }
 
@@ -153,18 +140,41 @@ impl Lanes {
                 }
             }
             let words = &page.words[track.start as usize..];
-            let counts = count_below(simd, &words[WORDS_BEFORE..], len, bounds, highest);
-            let before_view = counts[INSTANTS];
-            for at in 0..INSTANTS {
-                let passed = counts[at].max(before_view);
-                self.around[at][lane] =
-                    *words[WORDS_BEFORE + passed - 2..].first_chunk().expect("words follow");
-                self.passed[at][lane] = (passed - before_view) as i32;
+            let fixes = &words[WORDS_BEFORE..];
+            if (len <= RUN) | (stamp_of(fixes[RUN - 1]) >= highest) {
+                let count_below = counter(simd, fixes, len);
+                self.fill(
+                    lane,
+                    (words, len),
+                    #[inline(always)]
+                    |at| count_below(bounds[at]),
+                );
+            } else {
+                let mut counts = [0; INSTANTS + 1];
+                for done in (0..len).step_by(RUN).take_while(|&at| stamp_of(fixes[at]) < highest) {
+                    let count_below = counter(simd, &fixes[done..], len - done);
+                    for at in 0..counts.len() {
+                        counts[at] += count_below(bounds[at]);
+                    }
+                }
+                self.fill(lane, (words, len), |at| counts[at]);
             }
-            self.lens[lane] = (len - before_view) as i32;
             [self.corners[0][lane], self.corners[1][lane]] = track.form.corner_e7();
             self.flags[lane] = if is_usual { 0 } else { UNUSUAL };
         }
+    }
+
+    /// `count` gives how many of the track's `len` fixes are below each bound.
+    #[inline(always)]
+    fn fill(&mut self, lane: usize, (words, len): (&[u64], usize), count: impl Fn(usize) -> usize) {
+        let before_view = count(INSTANTS);
+        for at in 0..INSTANTS {
+            let passed = count(at).max(before_view);
+            self.around[at][lane] =
+                *words[WORDS_BEFORE + passed - 2..].first_chunk().expect("words follow");
+            self.passed[at][lane] = (passed - before_view) as i32;
+        }
+        self.lens[lane] = (len - before_view) as i32;
     }
 
     /// Does what `track::pick` does, unless a vehicle must be reckoned over more than one leg.
