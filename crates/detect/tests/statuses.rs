@@ -139,3 +139,18 @@ fn a_shard_gives_back_the_memory_of_the_vehicles_that_it_forgets() {
         assert!(empty < full / 10, "an empty shard still holds {empty} of {full} bytes");
     }
 }
+
+#[test]
+fn a_flood_within_one_slice_takes_little_more_memory_than_its_stored_fixes() {
+    let (shard, fixes) = (&mut shard(Settings::default()), 1_000_000);
+    for time_ms in 0..fixes / 1_000 {
+        let mut batch = FixBatch::default();
+        for number in 0..1_000 {
+            batch.push(format!("v{number}").as_bytes(), &Fix::new(time_ms, HERE)).unwrap();
+        }
+        shard.take_packed(&convoy_detect::PackedFixes::named(batch.as_bytes().to_vec().into(), 0));
+    }
+    shard.merge();
+    assert_eq!(shard.fixes(), fixes as usize);
+    assert!(shard.memory_bytes() < 18 * fixes as usize, "{}", shard.memory_bytes());
+}

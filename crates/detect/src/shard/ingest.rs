@@ -120,6 +120,9 @@ impl Shard {
         }
         heads.is_in_use = true;
         self.heads = Some(heads);
+        if self.overfills_inbox(0) {
+            self.merge();
+        }
         verdicts
     }
 
@@ -146,11 +149,15 @@ impl Shard {
                 }
             }
         }
+        if self.overfills_inbox(0) {
+            self.merge();
+        }
     }
 
     /// About how long it takes to take an entry, with or without its verdicts, as a count of fixes.
     pub fn entry_cost(&self, fixes: &PackedFixes, with_verdicts: bool) -> usize {
         match self.heads {
+            _ if self.overfills_inbox(fixes.len_max()) => usize::MAX,
             Some(_) => fixes.len_max(),
             None if with_verdicts => fixes.len_max() + self.slots(),
             None => fixes.len_max() - fixes.slotted() + fixes.slotted() / APPENDS_A_FIX,

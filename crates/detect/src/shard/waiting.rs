@@ -16,6 +16,10 @@ use super::tracks::{BUCKET_SLOTS, Sorted};
 
 /// Copying so many tracks takes about as long as taking one fix.
 const TRACKS_A_FIX: usize = 4;
+/// A fix takes twice as much memory while it waits. So only this many may, and one for each four that are
+/// stored. A steady fleet has one for each fourteen.
+const WAITING_FREELY: usize = 65_536;
+const STORED_A_WAITING_FIX: usize = 4;
 
 impl Shard {
     /// How many fixes wait for a merge. Some may turn out to be repeats.
@@ -31,6 +35,12 @@ impl Shard {
     /// About how long it takes to merge so many, as a count of fixes.
     pub fn merge_cost(&self, waiting: usize) -> usize {
         waiting + self.slots().min(waiting * PAGE_SLOTS) / TRACKS_A_FIX
+    }
+
+    /// Whether so many more fixes must be merged at once.
+    pub(super) fn overfills_inbox(&self, more: usize) -> bool {
+        let stored: usize = self.arrived.values().sum();
+        self.waiting() + more > WAITING_FREELY + stored / STORED_A_WAITING_FIX
     }
 
     /// Whether no fix waits that the views of slice [`Self::next`] hold. Once that slice is sealed, all work
