@@ -71,8 +71,8 @@ The host was busy in the second and third runs. All twelve held.
 | and heartbeats leave with a wave's appends | 2,949; 3,397; 3,563 | -3%, 0, -2% | 83; 138; 146 |
 | or a leader's own fsync waits for the next that it needs as a follower | 2,990; 3,449; 3,637 | -2%, +1%, 0 | 85; 119; 161 |
 
-Raft's change is [a patch](experiments/visit-logs-with-news.patch). It passed the replica's and the node's simulations and six fault scenarios on `9aae1efa`.
-But it can change the order of events in every seed, and a loss in one seed was being traced just then. Merge it next.
+Raft's change [was merged later](the-way-in.md). It passed the replica's and the node's simulations and six fault scenarios on `9aae1efa`.
+But it can change the order of events in every seed, and a loss in one seed was being traced just then.
 
 The last two rows are [another patch](experiments/fewer-messages.patch), on top of that one. Riding stretches a heartbeat from 60 to 75 ms, where a follower may give up on a quiet leader after 100. We would not risk that for 2%, and did not run the fault scenarios with it.
 

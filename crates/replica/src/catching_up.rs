@@ -26,7 +26,7 @@ pub(crate) struct CatchingUp {
 }
 
 impl CatchingUp {
-    /// Says whether the replica is current. It must be called on every turn of the engine.
+    /// Says whether the replica is current. It must be called at each visit of the engine.
     pub fn review(&mut self, group: &Group, now: Instant) -> bool {
         let is_long_ago = |at: Instant| now > at + BEHIND_AFTER;
         let (applied, committed) = (group.applied, group.cluster_committed());

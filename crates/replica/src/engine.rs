@@ -1,7 +1,7 @@
 //! The one loop that drives all of a node's groups.
 //!
 //! Proposals and arriving messages change their group at once, and wake the loop. Each turn then
-//! gathers what every group has to say and to store. So all groups share one envelope to each peer,
+//! gathers what the groups have to say and to store. So all groups share one envelope to each peer,
 //! one fsync and one timer, and the cost of replication follows the turns, not the entries.
 
 use std::collections::BTreeMap;
@@ -27,6 +27,8 @@ pub(crate) struct Engine {
     pub replicas: Mutex<BTreeMap<GroupId, Arc<Replica>>>,
     /// Tells the loop that some group may have something to do.
     pub wake: Arc<Notify>,
+    /// The same, after a proposal, a message or a sync. Only the groups that have had one are visited.
+    pub nudge: Arc<Notify>,
     /// Whether other voters should stand first.
     pub is_reluctant: AtomicBool,
     /// Whether the groups that are led here may rest.
@@ -40,8 +42,19 @@ type Envelopes = BTreeMap<NodeId, (Arc<Replica>, Address, Vec<Message>)>;
 
 impl Engine {
     pub fn new(store: Arc<Store>, network: Arc<dyn Network>, timing: Timing) -> Self {
-        let (slack, replicas, wake, is_reluctant, may_rest, synced) = Default::default();
-        Self { store, network, timing, slack, replicas, wake, is_reluctant, may_rest, synced }
+        let (slack, replicas, wake, nudge, is_reluctant, may_rest, synced) = Default::default();
+        Self {
+            store,
+            network,
+            timing,
+            slack,
+            replicas,
+            wake,
+            nudge,
+            is_reluctant,
+            may_rest,
+            synced,
+        }
     }
 
     pub fn replica(&self, group: GroupId) -> Option<Arc<Replica>> {
@@ -52,12 +65,15 @@ impl Engine {
         let (mut next_tick, mut syncs) = (Instant::now(), 0);
         let mut rest_ends = next_tick;
         let mut timer = pin!(sleep_until(next_tick));
+        // Of all groups. A turn that visits only some can bring an election nearer, but not put one off.
+        let (mut due, mut is_still) = (None, false);
         loop {
-            tokio::select! {
+            let is_nudge = tokio::select! {
                 biased;
-                () = &mut timer => {}
-                () = self.wake.notified() => {}
-            }
+                () = &mut timer => false,
+                () = self.wake.notified() => false,
+                () = self.nudge.notified() => true,
+            };
             // Whatever else is ready to run may have more for this turn.
             tokio::task::yield_now().await;
             let now = Instant::now();
@@ -72,7 +88,11 @@ impl Engine {
             if is_rest_over {
                 rest_ends = self.store.next_multiple(REST_PERIOD);
             }
-            let (due, is_still) = self.turn(&mut syncs, tick, slack, is_rest_over, now);
+            let visits_all = !is_nudge || now >= timer.deadline();
+            let (soonest, are_still) =
+                self.turn(&mut syncs, tick, slack, is_rest_over, visits_all, now);
+            due = soonest.into_iter().chain(due.filter(|_| !visits_all)).min();
+            is_still = are_still && (is_still || visits_all);
             next_tick = if is_still { rest_ends } else { next_tick.min(now + timing.heartbeat) };
             let due = due.into_iter().fold(next_tick.min(rest_ends), Instant::min);
             if due != timer.deadline() {
@@ -82,13 +102,14 @@ impl Engine {
     }
 
     /// `tick` is set once a heartbeat, to the time that the process has lost. Returns when the next
-    /// election is due, and whether every group can do without ticks.
+    /// election is due, and whether every group can do without ticks, of those that it has visited.
     fn turn(
         &self,
         syncs: &mut u64,
         tick: Option<Duration>,
         slack: Duration,
         is_rest_over: bool,
+        visits_all: bool,
         now: Instant,
     ) -> (Option<Instant>, bool) {
         let (may_rest, mut is_still) = (self.may_rest.load(Ordering::Relaxed), true);
@@ -99,7 +120,7 @@ impl Engine {
         for replica in &replicas {
             let mut group = replica.group.lock();
             // Under the lock, since a replica's log may be deleted as soon as it has stopped.
-            if replica.context.stop.is_cancelled() {
+            if !(group.take_news(synced) || visits_all) || replica.context.stop.is_cancelled() {
                 continue;
             }
             group.set_slack(self.timing, slack, now);
@@ -140,12 +161,12 @@ impl Engine {
     }
 
     fn start_sync(&self, number: u64) {
-        let (synced, wake) = (self.synced.clone(), self.wake.clone());
+        let (synced, nudge) = (self.synced.clone(), self.nudge.clone());
         // A failed write is the node's failure, and stops every group.
         self.store.wal.sync(move |outcome| {
             if outcome.is_ok() {
                 synced.store(number, Ordering::Release);
-                wake.notify_one();
+                nudge.notify_one();
             }
         });
     }

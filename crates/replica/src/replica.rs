@@ -45,6 +45,7 @@ pub(crate) struct Context {
     pub stop: CancellationToken,
     /// Wakes the engine.
     pub wake: Arc<Notify>,
+    pub nudge: Arc<Notify>,
     tasks: TaskTracker,
     /// How often the operator has vouched for the disk.
     pub trust: Arc<AtomicU64>,
@@ -66,6 +67,7 @@ impl Context {
             callers: Callers::default(),
             stop,
             wake: engine.wake.clone(),
+            nudge: engine.nudge.clone(),
             tasks: TaskTracker::new(),
             trust,
         }))
@@ -218,7 +220,8 @@ impl Replica {
             return Err(ProposeError::NotLeader(None));
         }
         let outcome = request(&mut group, Instant::now())?;
-        self.context.wake.notify_one();
+        group.has_news = true;
+        self.context.nudge.notify_one();
         Ok(outcome)
     }
 

@@ -79,7 +79,7 @@ impl Host {
                 group.receive(from, is_shunned, message, now);
             }
         }
-        self.engine.wake.notify_one();
+        self.engine.nudge.notify_one();
         Ok(())
     }
 

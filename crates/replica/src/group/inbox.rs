@@ -30,6 +30,7 @@ impl Group {
         mut message: Message,
         now: Instant,
     ) {
+        self.has_news = true;
         let (from, sender, for_life) = (*from, message.sender, message.for_life);
         let roll = std::mem::take(&mut message.roll);
         let (Some(floor), Some(mut message)) = (self.floor, message.into_raft(from, self.node))

@@ -109,6 +109,8 @@ pub(crate) struct Group {
     /// Whether the log has been given anything since the last [`Self::flush`].
     is_staged: bool,
     writes: VecDeque<Write>,
+    /// Whether it has had a request or a message, or applied an entry, since the engine's last visit.
+    pub has_news: bool,
 }
 
 fn open_raft(store: &Arc<Store>, group: GroupId) -> Raft<Storage> {
@@ -158,10 +160,19 @@ impl Group {
             synced_term: raft.term,
             is_staged: false,
             writes: VecDeque::new(),
+            has_news: true,
             raft,
         };
         group.read_membership();
         group
+    }
+
+    /// Whether the engine must visit it, now that the sync with this number has ended.
+    pub fn take_news(&mut self, synced: u64) -> bool {
+        std::mem::take(&mut self.has_news)
+            || self.is_staged
+            || !self.raft.msgs.is_empty()
+            || self.writes.front().is_some_and(|write| write.sync <= synced)
     }
 
     pub fn term(&self) -> u64 {

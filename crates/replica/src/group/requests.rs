@@ -71,7 +71,7 @@ impl Group {
 
     /// Takes note that the machine has applied an entry, and answers whoever proposed it here.
     pub fn note_applied(&mut self, id: LogId, reply: Bytes) {
-        self.applied = id;
+        (self.applied, self.has_news) = (id, true);
         while let Some(first) =
             self.requests.proposals.first_entry().filter(|it| *it.key() <= id.index)
         {
