@@ -104,6 +104,7 @@ found it, its cause, the fix and what that cost.
 | [admission](admission.md) | Today's ingest: one admission window and one batch interval. |
 | [alerts before fixes](alerts-before-fixes.md) | Why a gateway holds fixes back while a large slice is detected. |
 | [write-path](write-path.md) | What a fix costs from the socket to the log. |
+| [the-way-in](the-way-in.md) | Reading rows by their shapes, and what is left between a body and the log. |
 | [reservation](reservation.md) | Reserving memory for each token before it is used. |
 | [fan-out](fan-out.md) | Hubs in large clusters, and shards without a leader. |
 | [changing-the-coordinator](changing-the-coordinator.md) | What a new coordinator costs a large cluster. |

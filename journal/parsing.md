@@ -2,6 +2,8 @@
 
 ## One meaning, two speeds
 
+The fast path that this section describes has been [replaced](the-way-in.md#parsing).
+
 Files, bodies and trackers all cut their input into named pieces of text, and one function makes a
 fix of them. Decimals are rounded from their digits, because a double cannot tell which side of a tie
 `13.40000005` is on, and the cluster and the reference must agree to the bit.
