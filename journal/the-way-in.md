@@ -70,7 +70,7 @@ Three nodes and the generator shared three cores, at 4M vehicles with TLS and fs
 |---|---|---|---|
 | parsing | 78; 88 | 45; 47 | above |
 | looking for rivals | 12; 13 | 11; 10 | A Bloom filter picks the rows to compare. It pays where a body has a rival: about 65 ns became 12. |
-| dealing, at the gateway | 22; 28 | 19; 18 | A batch with a repeat was copied whole, in search of late rows. |
+| dealing, at the gateway | 22; 28 | 19; 18 | A batch with a repeat was copied whole, in search of late rows. Two searches of every batch for alarms, of 5 ns together, went after these runs. |
 | checking again, at the leader | 14; 19 | 5; 5 | A batch's summary travels with it. |
 | Raft's `term_at`, `publish` and `flush` | 16 | 8 | A turn visits only the logs that have news. One run each. |
 | the pool's search of its gaps | about 10 | under 4 | It keeps a few blocks of each size that TLS uses. One run each. |
@@ -115,5 +115,4 @@ The node's share is the fixed cost of 50 waves a second. Waves of 60 ms would cu
 | Tokio, calls and Raft, spread thinly | 200 | Fewer messages: [one patch](experiments/fewer-messages.patch) gave 2%. |
 | copies between the gateway's parts and the entry | 25 | Let a `Part` hold `Bytes`, let `pack` write behind the command, and let a note's body be several slices. |
 | copies in `rustls`, and a WebSocket's fragments | 35 | Read a frame straight into its body. |
-| two looks for alarms in a batch that has none | 5 | Ask `has_alarms` first, in `AlarmRate::meter` and `bell::alarmed`. |
 | a single position | 60 µs | Answer the three paths for positions before axum, box the rare branches of `save`, and keep the last keys' mapping between requests. |
