@@ -85,3 +85,25 @@ Its fixes are the same as those of a truck that was stolen from the yard, and tr
 
 A tester (a model) found that "had plainly driven off" allowed 70 m/s from a standstill. So a last fix that was thrown 300 to 1,000 m still hid the theft of a truck with a tracker of 5 to 15 s (N664).
 The drive off must now be as feasible as the drive in (`can_reach`). The tester's counts of what stays are in [N663](bugs/N663-sleeper-beside-its-yard.md).
+
+## The course before the sleep
+
+That rule went by distances alone, and so invented exits (N663). A quick tracker's rest also shows a course, and two checks now use it:
+
+- **`heads_for`.** A last fix outside is sound, however near, if the truck was moving in the yard and that fix lies straight ahead, to within a quarter of the way.
+  The course is taken from the fixes up to the last one inside. The last two would not do: one reflection can throw both, and they then seem to agree.
+- **`is_thrown_off`.** A fix inside is no arrival if it takes over 3 m/s² to swerve there. The course before must itself be steady, or a wild fix on the approach would undo a true arrival.
+
+Trucks with an `exit`, of 100, before and now. The yard is 400 m wide, the plan comes during the sleep, and the noise is 3 m. No figure of the rule was changed after the first run.
+
+| a fix every | 1 s | 2 s | 5 s | 10 s | 15 s | 20 s | 30 s | 60 s |
+|---|---|---|---|---|---|---|---|---|
+| false: it drives out | 14, 0 | 7, 0 | 14, 0 | 15, 0 | 27, 0 | not run | not run | not run |
+| false: it drives through | 7, 0 | 10, 0 | 19, 0 | 11, 0 | 45, 0 | 46, 0 | 27, 27 | 0, 0 |
+| false: it passes, and its last fix is thrown inside | 4, 0 | 17, 0 | 66, 36 | 99, 99 | 100, 100 | 99, 99 | 100, 100 | 100, 100 |
+| true: it parked up to a minute ago, and its last fix is thrown 100 to 300 m | 100, 100 | 100, 100 | 95, 95 | 94, 94 | 97, 96 | 95, 94 | 93, 93 | 74, 74 |
+
+The last row is the price: two more thefts of 800 are missed, whose wild fix fell straight ahead.
+
+**What stays** is in the guarantees' table of what cannot be told apart. In 10 s a passing or parked truck can really turn in, and a tracker of 30 s leaves a rest of two fixes.
+A truck that turns sharply at the gate and falls silent within 300 m also still raises `exit`. At 1 to 5 s its whole track would tell, but a rest keeps only four fixes of it.

@@ -1,6 +1,6 @@
 # N663: a sleeper whose last fixes disagree can be put on the wrong side of the fence
 
-State: open. The false alerts came with [the fix of N601](../sleepers.md#last-fixes-that-disagree). Before it, none of these stories raised one, and more thefts were missed.
+State: fixed, down to stated limits; see [the sleepers' entry](../sleepers.md#the-course-before-the-sleep). The false alerts came with [the fix of N601](../sleepers.md#last-fixes-that-disagree). Before it, none of these stories raised one, and more thefts were missed.
 
 **Found by** an independent tester (a model). It was not run on 0.6.1, which has no such rule.
 

@@ -18,11 +18,16 @@ const DARK_WITHIN_MS: Millis = 3_600_000;
 /// A silence is a sleep once it has lasted this long, and three of the tracker's intervals.
 const SLEEP_MS: Millis = 120_000;
 /// Two sound fixes of one place are at most this far apart.
-const SAME_PLACE_M: f64 = 2.0 * Fix::USUAL_ERROR_M as f64;
+const SAME_PLACE_M: f64 = 2.0 * ERROR_M;
 /// A reflection throws a fix about this far at most.
 const THROWN_M: f64 = 300.0;
 /// No truck gathers speed faster.
 const PULL_MPS2: f64 = 1.5;
+/// Nor does one brake or turn harder, but in an emergency.
+const GRIP_MPS2: f64 = 3.0;
+/// One that keeps its course strays from it by this part of the way at most, and by a fix's error.
+const STRAY_PART: f64 = 0.25;
+const ERROR_M: f64 = Fix::USUAL_ERROR_M as f64;
 
 /// The end of a silence.
 #[derive(Clone, Copy)]
@@ -40,6 +45,35 @@ fn can_reach(track: &[Fix], fix: &Fix) -> bool {
     !is_jerk(last, fix) && last.point.distance_m(fix.point) <= SAME_PLACE_M + mean_mps * span_s
 }
 
+/// Where steady travel through two fixes leads by the time of a third.
+fn reckoned(first: &Fix, second: &Fix, third: &Fix) -> Point {
+    let legs = (third.time_ms - second.time_ms) as f64 / (second.time_ms - first.time_ms) as f64;
+    second.point.moved_m(first.point.offset_m(second.point).map(|m| m * legs))
+}
+
+/// Whether a track ends on a steady course, from which no truck can swerve to a later fix.
+fn is_thrown_off(track: &[Fix], fix: &Fix) -> bool {
+    let [.., earlier, before, last] = track else { return false };
+    let stray_m = ERROR_M + STRAY_PART * before.point.distance_m(last.point);
+    let is_steady = reckoned(earlier, before, last).distance_m(last.point) <= stray_m;
+    let since_s = |it: &Fix| (fix.time_ms - it.time_ms) as f64 / 1e3;
+    // It may have begun to swerve between the two fixes that give its course.
+    let swerve_m = ERROR_M + GRIP_MPS2 * since_s(last) * since_s(before) / 2.0;
+    is_steady && reckoned(before, last, fix).distance_m(fix.point) > swerve_m
+}
+
+/// Whether a track ends on the move, and a later fix lies straight ahead. A reflection seldom throws it there.
+fn heads_for(track: &[Fix], fix: &Fix) -> bool {
+    let Some((last, earlier)) = track.split_last() else { return false };
+    let Some(before) = earlier.iter().rfind(|it| last.time_ms - it.time_ms >= WILD_MS) else {
+        return false;
+    };
+    let (leg_m, way_m) = (before.point.distance_m(last.point), last.point.distance_m(fix.point));
+    let ahead_m = before.point.offset_m(last.point).map(|m| m * way_m / leg_m);
+    leg_m > ERROR_M
+        && last.point.moved_m(ahead_m).distance_m(fix.point) <= ERROR_M.max(STRAY_PART * way_m)
+}
+
 impl Scene<'_> {
     /// A fix in a zone, of a vehicle that wakes from a sleep before which only some of its last fixes were
     /// there. One of them was wild, or it had only just driven in. No more fixes came to tell.
@@ -54,17 +88,21 @@ impl Scene<'_> {
         let inside = *few.iter().rfind(|it| is_inside(it))?;
         let wakes_at = |fix: &Fix| fix.point.distance_m(waking.point) <= SAME_PLACE_M;
         let was_parked_outside = few.iter().any(|it| is_outside(it) && wakes_at(it));
-        let until_inside = self.track.partition_point(|it| it.time_ms <= inside.time_ms);
-        let has_driven_off = inside.point.distance_m(last.point) > THROWN_M
-            && !is_jerk(&inside, &last)
-            && can_reach(&self.track[..until_inside], &last);
+        let until_inside =
+            &self.track[..self.track.partition_point(|it| it.time_ms <= inside.time_ms)];
+        let is_no_reflection = inside.point.distance_m(last.point) > THROWN_M
+            || is_outside(&last) && heads_for(until_inside, &last);
+        let has_driven_off =
+            is_no_reflection && !is_jerk(&inside, &last) && can_reach(until_inside, &last);
         if was_parked_outside || has_driven_off {
             return None;
         }
         let (approach, since) = self.track.split_at(self.track.iter().position(is_inside)?);
         let began_inside = approach.is_empty() && stood_at.is_none_or(|it| self.holds(zone, it));
         let has_stayed = began_inside || inside.time_ms - since[0].time_ms >= WILD_MS;
-        let has_arrived = !is_outside(&last) && can_reach(approach, &since[0]);
+        let has_arrived = !is_outside(&last)
+            && can_reach(approach, &since[0])
+            && !is_thrown_off(approach, &since[0]);
         (has_stayed || has_arrived).then_some(inside)
     }
 }

@@ -165,3 +165,98 @@ fn a_truck_that_had_driven_off_before_its_sleep_and_its_plan_raises_no_exit() {
         assert_eq!(exits_after(every_s, east_m, 3_000.0)[1], 0, "{every_s} s");
     }
 }
+
+/// How many of the trucks raise `exit` that report so often, sleep, get their plan, and wake far away. `draw` gives
+/// each one's place in metres, so many seconds before its last fix. The yard's four sides take turns.
+fn exits_on_ways<Way: Fn(f64) -> [f64; 2]>(
+    every_s: Millis,
+    draw: impl Fn(&mut StdRng) -> Way,
+) -> usize {
+    let mut random = StdRng::seed_from_u64(every_s as u64);
+    let mut local = Local::new(&Settings::default(), -1);
+    for number in 1..=100 {
+        let (way, off_ms) = (draw(&mut random), random.random_range(300_000..310_000));
+        let before = (0..=180 / every_s).rev().map(|n| n * every_s);
+        let before = before.map(|s| (off_ms - 1_000 * s, way(s as f64)));
+        let after = (0..=120 / every_s).map(|n| (1_200_000 + 1_000 * every_s * n, [5e3, 0.0]));
+        for (time_ms, place_m) in before.chain(after) {
+            let turned_m = (0..number % 4).fold(place_m, |[east, north], _| [-north, east]);
+            let point = place(turned_m.map(|m| m + 3.0 * normal(&mut random)));
+            let truck = format!("t{number:04}");
+            local.fixes.add(truck.as_bytes(), [(Fix::new(time_ms, point), time_ms)]);
+        }
+    }
+    exits(local, 100, 140).len()
+}
+
+/// A rest has three fixes or more of trackers that report so often.
+const QUICK_S: [Millis; 5] = [1, 2, 5, 10, 15];
+
+#[test]
+fn a_truck_that_falls_silent_just_after_driving_through_its_yard_raises_no_exit() {
+    let through = |random: &mut StdRng| {
+        let (last_m, mps) = (random.random_range(245.0..500.0), random.random_range(6.0..15.0));
+        move |s: f64| [last_m - mps * s, 0.0]
+    };
+    assert_eq!(QUICK_S.map(|it| exits_on_ways(it, through)), [0; 5]);
+}
+
+#[test]
+fn a_truck_that_falls_silent_just_after_driving_out_of_its_yard_raises_no_exit() {
+    let out = |random: &mut StdRng| {
+        let (parked_m, last_m): (f64, f64) =
+            (random.random_range(-180.0..0.0), random.random_range(245.0..600.0));
+        let (mps, pull_mps2): (f64, f64) =
+            (random.random_range(6.0..14.0), random.random_range(0.5..1.2));
+        let pull_s = mps / pull_mps2;
+        let driven_s = (last_m - parked_m) / mps + pull_s / 2.0;
+        move |s: f64| {
+            let since_s = (driven_s - s).max(0.0);
+            let pulled_s = since_s.min(pull_s);
+            [parked_m + pull_mps2 * pulled_s * pulled_s / 2.0 + mps * (since_s - pulled_s), 0.0]
+        }
+    };
+    assert_eq!(QUICK_S.map(|it| exits_on_ways(it, out)), [0; 5]);
+}
+
+/// A slower tracker leaves a truck the time to turn in.
+#[test]
+fn a_last_fix_that_is_thrown_into_the_yard_does_not_secure_a_truck_that_cannot_have_turned_in() {
+    for (wild_s, mps) in [(0.0, 14.0), (1.0, 14.0), (2.0, 14.0), (0.0, 0.0)] {
+        let passing = |random: &mut StdRng| {
+            let (road_m, last_m) =
+                (random.random_range(245.0..320.0), random.random_range(-99.0..99.0));
+            let thrown_m = random.random_range(120.0..180.0);
+            move |s: f64| [if s == wild_s { thrown_m } else { road_m }, last_m - mps * s]
+        };
+        assert_eq!([1, 2].map(|it| exits_on_ways(it, passing)), [0; 2], "{wild_s} s, {mps} m/s");
+    }
+}
+
+#[test]
+fn a_truck_that_turns_in_sharply_and_is_switched_off_at_once_is_in_its_yard() {
+    let turning = |random: &mut StdRng| {
+        // It brakes from 14 to 5 m/s in 4 s, and takes the corner at once.
+        let (road_m, last_m) =
+            (random.random_range(205.0..260.0), random.random_range(165.0..185.0));
+        let turned_s = (road_m - last_m) / 5.0;
+        move |s: f64| {
+            let before_s = (s - turned_s).max(0.0);
+            let braked_s = before_s.min(4.0);
+            let back_m = (5.0 + 1.125 * braked_s) * braked_s + 14.0 * (before_s - braked_s);
+            [last_m + 5.0 * s.min(turned_s), -back_m]
+        }
+    };
+    assert_eq!([1, 2, 5, 10, 15, 30].map(|it| exits_on_ways(it, turning)), [100; 6]);
+}
+
+#[test]
+fn a_parked_truck_is_in_its_yard_though_a_reflection_throws_all_its_last_fixes_out() {
+    let parked = |random: &mut StdRng| {
+        let parked_m = [random.random_range(100.0..170.0), 0.0];
+        let thrown_m = [random.random_range(245.0..350.0), random.random_range(-99.0..99.0)];
+        let thrown_s = random.random_range(0.0..7.0);
+        move |s: f64| if s <= thrown_s { thrown_m } else { parked_m }
+    };
+    assert_eq!([1, 2, 5, 10, 15, 30].map(|it| exits_on_ways(it, parked)), [100; 6]);
+}
