@@ -36,8 +36,6 @@ pub fn room_beside_ids(room: usize, long_id_bytes: usize) -> usize {
 const PACE_SPAN_MS: f64 = 3_000.0;
 /// Its new vehicles are summed over about this long.
 const NEWCOMERS_SPAN_MS: f64 = 30_000.0;
-/// A token that grows by less than one part in so many of the room is small.
-const SMALL_PARTS: f64 = 16.0;
 /// How many accounts a follower learns. Any other token has so small a share that it fits as a new one.
 const ACCOUNTS_PASSED_ON: usize = 32;
 
@@ -139,13 +137,14 @@ impl Ledger {
         let growth = account.growth(settings, now_ms);
 
         let [for_any, most] = fill.fix_limits().map(|fixes| fixes as f64);
-        let mut taken = fill.fixes as f64;
-        // The whole fleet at its usual pace is always taken. Small tokens spare themselves the sum.
-        if fill.fixes > fill.vehicles * FIXES_A_VEHICLE && growth > most / SMALL_PARTS {
+        let used = fill.fixes as f64;
+        let promised = || {
             let growths = self.0.values().map(|other| other.growth(settings, now_ms));
-            taken += growths.filter(|other| *other < growth).sum::<f64>();
-        }
-        if taken >= for_any && taken + growth >= most {
+            growths.filter(|other| *other < growth).sum::<f64>()
+        };
+        let is_usual = fill.fixes < fill.vehicles * FIXES_A_VEHICLE;
+        let fits = used + growth < most;
+        if !(is_usual || fits || (used < for_any && used + promised() < for_any)) {
             return false;
         }
         let account = self.0.get_mut(&token).expect("it has just been entered");
