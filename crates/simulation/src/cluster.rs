@@ -259,7 +259,8 @@ impl Cluster {
             },
             names_lingering: true,
             memory_bytes_max: server.memory_bytes_max,
-            shard_bytes_max: server.memory_bytes_max,
+            // As a real node does, it sets some aside. So it takes a vehicle for each 600 bytes.
+            shard_bytes_max: server.memory_bytes_max / 15 * 13,
             vehicles_max: VEHICLES_MAX,
             silence: convoy_net::Timing::default().silence,
             trusts_clock_at_boot: server.trusts_clock_at_boot.load(Relaxed),

@@ -25,7 +25,7 @@ use crate::process::{self, StopSignals};
 /// A node that cannot hand over, as when its peers are stopping too, stops anyway.
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(15);
 /// A slice of so many takes a slow core about 5 s.
-const VEHICLES_A_CORE: usize = 2_500_000;
+const VEHICLES_A_CORE: usize = 3_000_000;
 /// The memory that a node needs whatever its fleet: for its code, its logs' caches and the requests in hand.
 const FIXED_BYTES: u64 = 192 << 20;
 

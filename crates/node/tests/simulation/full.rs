@@ -225,7 +225,7 @@ fn long_ids_count_against_the_room_for_vehicles_until_they_are_gone() {
     run_all(0..1, async |seed| {
         let cluster = Cluster::found_with_a_small_node(seed, 7_200_000).await;
         // Once they are gone, where they fell silent takes all the eighth that sleepers may hold.
-        for (id_bytes, room) in [(128, 7_200_000 / (600 + 8 * 128)), (24, 12_000 / 8 * 7)] {
+        for (id_bytes, room) in [(128, 12_000 * 520 / (520 + 8 * 128)), (24, 12_000 / 8 * 7)] {
             sleep(seconds(60.0)).await;
             let mut saved = 0;
             for row in 0..75 {
