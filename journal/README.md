@@ -53,6 +53,7 @@ found it, its cause, the fix and what that cost.
 |---|---|
 | [slice-pipeline](slice-pipeline.md) | Stages under a coordinator, run again whole after a failure. Its barriers are **replaced** by dataflow. |
 | [dataflow](dataflow.md) | Starting each task as soon as its input has come. Its pause in ingest, the *hush*, is **replaced** by admission. |
+| [alerts-first](alerts-first.md) | Running long jobs by their deadlines, and holding heavy ingest until the alerts are out. |
 | [hedging](hedging.md) | Starting a second attempt before a silent node is known to be dead. |
 | [uneven-machines](uneven-machines.md) | Giving less work to nodes that are slower, or have just come back. |
 | [slow-machines](slow-machines.md) | One measure of lag, which takes a slow node's leads and work away. |
@@ -102,7 +103,8 @@ found it, its cause, the fix and what that cost.
 | entry | subject |
 |---|---|
 | [admission](admission.md) | Today's ingest: one admission window and one batch interval. |
-| [alerts before fixes](alerts-before-fixes.md) | Why a gateway holds fixes back while a large slice is detected. |
+| [alerts before fixes](alerts-before-fixes.md) | A first try at holding fixes back for a large slice. **Replaced** by alerts-first. |
+| [beyond-capacity](beyond-capacity.md) | The limits on vehicles, the allocator near its limit, and twice the fleet that fits. |
 | [write-path](write-path.md) | What a fix costs from the socket to the log. |
 | [the-way-in](the-way-in.md) | Reading rows by their shapes, and what is left between a body and the log. |
 | [reservation](reservation.md) | Reserving memory for each token before it is used. |

@@ -45,6 +45,6 @@ One run each, on a shared machine at a load of 100 to 250.
 
 - A fleet that is far too large still takes a node 4% past `memory`. The measured limit then refuses known vehicles too: the probe waited up to 6 s.
 - If a flood's requests fill two nodes, a token that is alone on the third gateway is not light there.
-- A large token that began under two minutes before a flood [shares its refusals](bugs/N355-flood-starves-a-young-token.md).
+- A large token that began under two minutes before a flood [shared its refusals](bugs/N355-flood-starves-a-young-token.md). That is fixed.
 - The route model reserves nothing.
 - A [stuck shard](zones.md#a-stuck-shard) still keeps the others' overdue fixes in memory, so they stop at this limit and not at their disks'.

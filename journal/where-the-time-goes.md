@@ -84,5 +84,5 @@ In the other run, 3,650 timely fixes ended as `late`.
 
 ### What follows
 
-The machines were busy, and half of their work could have waited. So alerts should go first, and then each stage must get less to do.
+The machines were busy, and half of their work could have waited. So [alerts go first](alerts-first.md), and then each stage must get less to do.
 The profile also shows two passes over every vehicle that earlier ones lacked, each as dear as the segments: finding the vehicles that pause (0.3 of six cores), and counting for triage (0.2 to 0.4).

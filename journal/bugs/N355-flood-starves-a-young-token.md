@@ -1,6 +1,6 @@
 # N355: a flood starves a large token that began under two minutes before
 
-State: open
+State: [fixed](../beyond-capacity.md), as proposed below.
 
 **Found by** an independent tester (a model), beside the third fix of [K27](K27-flood-starves-other-senders.md). It is older than that fix.
 
@@ -9,6 +9,6 @@ State: open
 **Cause.** A token's holding grows for two minutes. A leader [keeps](../reservation.md) only the last quarter of a shard's room from a flood, whatever the others are about to need.
 A young token whose growth is larger does not fit there. While it is refused, it builds up no holding, so it stays young.
 
-**Fix.** None has been tried. The flood would have to stop sooner, by the growth of the tokens that were being served when it began.
+**Fix.** The flood stops sooner, by the growth of the tokens that were being served when it began.
 
-**Expected failure.** `open_n355_a_flood_costs_nothing_to_a_large_token_that_began_45_s_before`, in `node/src/ingest/reservation.rs`.
+**Test.** `a_flood_costs_nothing_to_a_large_token_that_began_45_s_before`, in `node/src/ingest/reservation.rs`.
