@@ -85,6 +85,7 @@ found it, its cause, the fix and what that cost.
 | [clocks](clocks.md) | Whose clock closes a slice, and what a wrong clock may cost. |
 | [measured time](measured-time.md) | Why the time moves ahead only as measured or on evidence, and how stored things are dated. |
 | [archive-format](archive-format.md) | Compressing saved fixes. |
+| [the-young-archive](the-young-archive.md) | A quicker form for each minute's file, and why it stays in the order of the IDs. |
 | [history](history.md) | Keeping old files apart from the logs, merged and indexed. |
 | [late-positions](late-positions.md) | Keeping positions that come after their close, each once, and trackers' alarms. |
 | [expired-repeats](expired-repeats.md) | Keeping a late repeat out of exports once its first copy has expired. |

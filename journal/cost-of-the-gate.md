@@ -21,4 +21,4 @@ That is 2 million vehicles on three nodes of two pinned cores, with the coordina
 So a point costs 10% more by the medians, and the ranges do not overlap. All six runs held, with no fix late or given up. Only the planted convoys were checked, and not every event against the reference.
 The route model stayed empty.
 
-No profile has been taken. By reading, three things are new for a fleet without guards: triage's work on each slice, the ledger's reading of each shard's archive files after each seal, and a pass over every vehicle for the sleepers.
+[A later profile](the-young-archive.md#what-version-5-had-added) shares it out. By reading, three things are new for a fleet without guards: triage's work on each slice, the ledger's reading of each shard's archive files after each seal, and a pass over every vehicle for the sleepers.

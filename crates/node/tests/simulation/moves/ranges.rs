@@ -1,5 +1,6 @@
 //! Shards that split and merge under load.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use convoy_core::evidence::{Ask, Recording};
@@ -46,6 +47,45 @@ fn shards_split_and_merge_without_a_retry_or_a_late_alert() {
         assert!(summary.retries == 0 && summary.slowest_alert_ms < 300, "{summary:?}");
         assert!(summary.events > 5 && summary.longest_stall_ms < 900, "{summary:?}");
     });
+}
+
+/// Copies merge their fixes at different moments, and one that restarts makes its last file from the log.
+/// A file's name on the disk ends with its checksum.
+#[test]
+fn all_copies_write_the_same_files_through_restarts_and_handovers() {
+    run_all(0..3, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let clients = Clients::start(&cluster, seed);
+        let mut checksums = BTreeMap::new();
+        for (server, count) in [7, 2, 4].into_iter().enumerate() {
+            sleep(seconds(5.0)).await;
+            cluster.crash(server);
+            sleep(seconds(1.0)).await;
+            cluster.start(server).await;
+            cluster.heal().await;
+            resize(&cluster, count).await;
+            for path in cluster.servers.iter().flat_map(|it| it.disk.files().into_keys()) {
+                if let Some((name, checksum)) =
+                    path.split_once("/fixes-").and_then(|it| it.1.split_once('.'))
+                    && !path.contains("/history/")
+                {
+                    let key = (log_in(&path), name.to_owned());
+                    checksums.entry(key).or_insert_with(Vec::new).push(checksum.to_owned());
+                }
+            }
+        }
+        assert!(checksums.values().filter(|it| it.len() >= 3).count() > 10, "{checksums:?}");
+        for (file, all) in checksums {
+            assert!(all.iter().all(|it| *it == all[0]), "{file:?} has the checksums {all:?}");
+        }
+        promises::check(&cluster, clients).await;
+    });
+}
+
+/// The number of the log in whose folder a file lies.
+fn log_in(path: &str) -> String {
+    let folder = path.rsplit('/').nth(1).unwrap();
+    folder.split('-').nth(1).unwrap().to_owned()
 }
 
 /// The handover follows its slice's settling by a few milliseconds, and lasts a few dozen. So the seeds'
