@@ -51,7 +51,7 @@ Each change by itself:
 | inboxes and the merge | storing, with the leader's verdicts and appending: see the table. The two cannot be timed apart, since the leader appends as it judges. |
 | the bits of slices heard | sleepers, from about 165 to 12 ns |
 | a new leader's one pass, with overlapped searches | the row of verdicts in the burst. The two were not timed apart. |
-| four neighbours | **nothing at first** (86 against 92 ns, and 81 against 81). Floats made from bits, and counts by trailing zeros, then gave the table's gain; the second alone gave 7%. |
+| four neighbours | **nothing at first** (86 against 92 ns, and 81 against 81). Floats made from bits, and counts by trailing zeros, followed; the second alone gave 7%. On clean tracks the whole gain is within this machine's noise, and far from the prototype's 154 to 64. |
 | cleaning only around rough steps | with 0.1% wild fixes, all segments from 461 to 258 ns (one run each) |
 | triage's counts, and packing under a study's hold | **not measured.** A profile of nodes had the counts at 190 ns a vehicle. |
 
