@@ -51,7 +51,8 @@ C would also drop the receipts: 20 bytes a vehicle, and 15 ns a point for writin
 | reading each track from its end, with prefetching and one unpacking of the receipts | gathering from 24 to 14 | not timed apart |
 | a plain loop in the decoder, in place of `extend` | decoding from 17 to 11 | The closure had kept the reader's state in memory |
 
-These are from single runs of two or three rounds.
+These are from single runs of two or three rounds. On three nodes with 600,000 vehicles, the archive's and the receipts' own functions took 200 ns a point on `1b473310`, and 100 on `2c09b9dc`, which lacks the last two steps.
+That is one profile of each, and leaves out copying and the kernel.
 
 **Regular trackers.** At first a step in time took the width of the largest one. The simulation's parked fleet, which reports on the dot, then had young files so much larger than its merged history that a test of history's growth failed.
 Steps and delays now count from the track's least. That costs the generator's jittery feed 0.17 bytes a fix and about 4 ns, and saves a steady tracker up to three bytes.
@@ -92,6 +93,7 @@ So the first suspect, the ledger, was innocent. The new store has taken up the f
 
 - **The first merge** codes each row once, for about 45 ns more than reading it. It runs on one copy, and only in runs of over ten minutes.
 - **A restart** takes 76 ns a fix to decode and store a file (120 if rich), of which decoding is 15. For the 19 fixes of each of 8M vehicles, that is about 6 s on two cores, before the log is replayed.
-  Before these changes, a returning node of 600,000 vehicles spent 21% of its CPU on decoding, and about as much on reloading. **A return at 8M was not timed, so the goal of 10 s is not shown.**
+  A node of 600,000 vehicles that had been down for 65 s took 3.6 s of CPU until it was ready on `1b473310`, a fifth of it for decoding. On `2c09b9dc`, with packed files and the new store, it took 1.6 s. Each is one run.
+  By that ratio, the 26 s at 8M would be 12. **A return at 8M was not timed, so the goal of 10 s is not shown.**
   A vehicle is looked up and merged once for each of three files. Their blocks are all in ID order, so one pass over the three could do both once.
 - **[H14](bugs/H14-lost-recent-file-stops-a-shard.md) stays.** Slots are still freed by what the tracks hold, and a restart takes those from the files. No form of file changes that.
