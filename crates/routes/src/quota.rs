@@ -12,17 +12,18 @@ use crate::model::Model;
 
 /// Up to this size, the whole map learns at once. The model has room for about such a fleet's routes.
 const WHOLE_FLEET: usize = 2_200_000;
-/// A larger one cannot be covered whole, and needs its machines more. The larger it is, the fewer of
-/// its vehicles record, down to so many.
-const RECORDERS_MIN: u64 = 1 << 18;
+/// A larger one cannot be covered whole. Its recorders' trips also leave thin traces in the districts round
+/// them, so the larger it is, the fewer record, down to one part in so many of that size. More would fill
+/// the model, and a full model raises false alerts (journal/routes-for-the-whole-fleet.md).
+const RECORDERS_PARTS: u64 = 2;
 /// While so many trips are kept for silent vehicles, no other is.
 const LOST_MAX: usize = 1 << 21;
 /// In a fleet that is not small, an origin with so many trips for each flow needs only a trickle more.
 const RICH_FLOW_TRIPS: u32 = 24;
 /// A trickle is one trip in so many.
 const TRICKLE: u64 = 4;
-/// A district is 2^18 of a point's units across: about 3 km.
-const DISTRICT_SHIFT: u32 = 18;
+/// A district is 2^20 of a point's units across: about 12 km, so that many trips stay within one.
+const DISTRICT_SHIFT: u32 = 20;
 const TURN_MS: Millis = 6 * 3_600_000;
 
 /// How many whole times the usual memory routes have, beyond the first. Each of them multiplies the
@@ -59,7 +60,7 @@ impl Quota {
         let [whole, lost_max] =
             [WHOLE_FLEET, LOST_MAX].map(|it| Reach::of(settings).times(it) as u64);
         let fleet = census.vehicles.max(whole);
-        let recorders = (whole * whole / fleet).max(RECORDERS_MIN);
+        let recorders = (whole * whole / fleet).max(whole / RECORDERS_PARTS);
         Self {
             is_small: census.vehicles <= ROUTES_SMALL_FLEET,
             odds: (recorders << 32) / fleet,
@@ -94,17 +95,20 @@ mod tests {
     fn recorders(vehicles: u64, route_memory_mib: u32) -> u64 {
         let settings = Settings { route_memory_mib, ..Settings::default() };
         let quota = Quota::new(&settings, Census { vehicles, ..Census::default() }, 0, 0);
-        let from = |n: i32| Point { lat_e7: n / 300 * 300_000, lon_e7: n % 300 * 300_000 };
+        let from = |n: i32| Point { lat_e7: n / 300 * 1_200_000, lon_e7: n % 300 * 1_200_000 };
         let sample =
             (0..100_000).filter(|&n| quota.records(n as u64, from(n), &Model::default(), true));
         sample.count() as u64 * vehicles / 100_000
     }
 
     #[test]
-    fn two_million_vehicles_all_record_and_no_larger_fleet_records_more() {
+    fn two_million_vehicles_all_record_and_one_to_two_million_of_any_larger_fleet() {
         assert_eq!(recorders(2_000_000, 0), 2_000_000);
         for vehicles in [2_500_000, 8_000_000, 20_000_000, 100_000_000] {
-            assert!((200_000..=WHOLE_FLEET as u64).contains(&recorders(vehicles, 0)), "{vehicles}");
+            assert!(
+                (1_000_000..=WHOLE_FLEET as u64).contains(&recorders(vehicles, 0)),
+                "{vehicles}"
+            );
         }
     }
 
