@@ -14,12 +14,12 @@ pub(crate) struct Needs {
     points: Vec<Point>,
     /// The views of the vehicles with these segments.
     views: Vec<u32>,
-    guided: Vec<Guided>,
+    movers: Vec<Mover>,
 }
 
-/// A vehicle that needs its company only if it has left its guide.
-struct Guided {
-    guide: (Flow, u8),
+/// A vehicle that needs its company only if it has left its guide or, without one, is on a known road.
+struct Mover {
+    guide: Option<(Flow, u8)>,
     at: Point,
     way: [Point; 3],
 }
@@ -28,22 +28,26 @@ impl Needs {
     /// Adds a vehicle with the index of its segment, unless it is [still parked](super::still_parked).
     #[inline]
     pub fn add(&mut self, scene: &Scene, state: &State, at: u32, sighting: Sighting) {
-        let is_travelling = state.has(flag::TRAVELLING);
-        if !sighting.is_short || !is_travelling {
+        if !state.has(flag::TRAVELLING) {
             self.views.push(at);
+            self.points.push(state.anchor());
+            return;
         }
-        if !is_travelling {
-            return self.points.push(state.anchor());
+        let way = [state.origin, state.passed()[1], state.anchor()];
+        if sighting.is_short {
+            if state.still_s.saturating_add(scene.look_s) >= PAUSE_S {
+                self.points.extend(way);
+            }
+            return;
         }
         self.points.push(sighting.point);
-        let way = [state.origin, state.passed()[1], state.anchor()];
-        match state.guide().filter(|_| state.streak == 0) {
-            _ if sighting.is_short && state.still_s.saturating_add(scene.look_s) >= PAUSE_S => {
-                self.points.extend(&way[..2]);
-            }
-            _ if sighting.is_short => {}
-            Some(guide) => self.guided.push(Guided { guide, at: sighting.point, way }),
-            None => self.points.extend(way),
+        if state.guide().is_some() || state.streak > 0 {
+            self.views.push(at);
+        }
+        if state.streak > 0 {
+            self.points.extend(way);
+        } else {
+            self.movers.push(Mover { guide: state.guide(), at: sighting.point, way });
         }
     }
 
@@ -52,8 +56,12 @@ impl Needs {
         scene.fleet.expect_views(&self.views);
         self.points.clear();
         self.views.clear();
-        for Guided { guide: (flow, trips), at, way } in self.guided.drain(..) {
-            if !scene.model.find(flow, trips, at, kind::DRIVING) {
+        for Mover { guide, at, way } in self.movers.drain(..) {
+            let needs_company = match guide {
+                Some((flow, trips)) => !scene.model.find(flow, trips, at, kind::DRIVING),
+                None => scene.model.has_tile(at),
+            };
+            if needs_company {
                 self.points.extend(way);
             }
         }

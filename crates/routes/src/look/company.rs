@@ -149,6 +149,11 @@ impl<'a> Company<'a> {
         company
     }
 
+    /// Whether no trip came by the fork.
+    pub fn is_empty(&self) -> bool {
+        self.members.is_empty() && !self.is_sample
+    }
+
     /// Finds its members. Where too many flows came by the fork, it takes a sample of those, and of the
     /// flows at each other place that matters, so that the few from one origin or to one exit all count.
     fn gather(&mut self, judged: Option<(Point, u8)>) {

@@ -4,7 +4,6 @@
 //! not go its way, the `company` is asked, and gives a new guide unless it is surprised. Then the
 //! vehicle is a *suspect*, and is reported once real fixes bear that out with enough evidence.
 
-use std::cell::LazyCell;
 use std::cmp::Ordering;
 
 use convoy_core::{Fix, Millis, Point};
@@ -108,6 +107,12 @@ impl<'a> Look<'a> {
     /// Deals with a vehicle that its guide has left. Returns whether it is above suspicion.
     fn ask_company(&mut self, step: &Move, was_hidden: bool) -> bool {
         let mut company = self.company();
+        if company.is_empty() && self.destination.is_none() && !self.state.has(flag::ROUTE_ALERT) {
+            // All that follows comes to this. In a large fleet, most trips are where the model knows nothing.
+            self.state.uncharted_m = 0;
+            self.take_guide(step, Verdict::default());
+            return true;
+        }
         let mut verdict = company.judge(step.to, step.headings[1]);
         if verdict.is_odd() {
             company.excuse_ends(step.to);
@@ -218,7 +223,10 @@ impl<'a> Look<'a> {
     /// quicker to find than a company.
     pub(super) fn own_flow(&self, at: Point, headings: u8) -> Option<(Flow, u8)> {
         let (model, mut best) = (self.scene.model, None);
-        let (here, there) = (LazyCell::new(|| model.around(at)), self.destination);
+        let (here, there) = (model.around(at), self.destination);
+        if here.lacks(headings) {
+            return None;
+        }
         model.postings(self.state.origin, 1 << kind::START, FLOWS_MAX, |it| {
             if best.is_none_or(|(_, trips)| trips < it.trips())
                 && it.trips() >= HABIT_TRIPS

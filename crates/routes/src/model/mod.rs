@@ -134,6 +134,12 @@ impl Around<'_> {
         }
     }
 
+    /// Whether no trip did any of some things there.
+    #[inline]
+    pub fn lacks(&self, kinds: u8) -> bool {
+        self.0.iter().flatten().all(|&(tile, index)| tile.kinds(index, kinds) == 0)
+    }
+
     /// Whether so many of a flow's trips did one of some things there.
     #[inline]
     pub fn find(&self, flow: Flow, trips: u8, kinds: u8) -> bool {
@@ -332,6 +338,11 @@ impl Model {
             })
         };
         std::iter::once([0; 2]).chain(NEARBY).find_map(on_street)?
+    }
+
+    #[inline]
+    pub(crate) fn has_tile(&self, point: Point) -> bool {
+        self.tiles.get(Cell::of(point).tile).is_some()
     }
 
     /// How many flows start by a point, and how many trips.
