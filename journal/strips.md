@@ -78,6 +78,9 @@ Next steps:
 3. Dense strips could be cut into thinner ones, in place of the sweep. Only then would the sweep serve densities above 3 alone. Those still cost 250 ns.
 4. With hundreds of sources, a parcel has few segments in each strip, and the gain is gone: 218 ns against 207, with 500 sources and 64 parts of 2M vehicles.
 
+`scan` now groups its small shards into sources of 32,768 segments, and has two parts a thread, not 16 at least. For 200,000 segments, 49 sources and 16 parts took 113 ns, and 4 and 2 took 59.
+Before that change and [the labels'](replayed-labels.md), `scan --threads 1` of 600 s of 200,000 vehicles ran at 0.78 and 0.89M fixes/s, against 0.49 and 0.56M for 0.6.1, with other streams' gains and on the busy machine.
+
 ## How it is checked
 
 `cells/tests.rs` runs each level of vector instructions against trying all pairs, where coarse positions wrap around, at strips' edges, near the poles and at the antimeridian. All levels must give the same parcels.

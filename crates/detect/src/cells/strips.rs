@@ -1,7 +1,7 @@
 //! A part's connected components, found strip by strip from south to north.
 //!
 //! The segments at a strip's northern rim are *carried* into the next, which joins the two strips' sets.
-//! What the strips leave over, and any strip that is dense, goes to the [sweep](super::sweep) at
+//! What the strips leave over, and any strip that is dense, goes to the [sweep] at
 //! the end. So a crowd that lies in several strips is searched only once.
 
 use std::mem::take;
