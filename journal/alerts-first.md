@@ -42,7 +42,10 @@ The command is that of [the table](where-the-time-goes.md). Each column is one r
 | acknowledgements: typical | 166; 183 ms | **311 ms** |
 | slowest 1%, and slowest | 4.9 and 17.4; 4.7 and 8.6 s | **10.4 and 22.8 s** |
 
-**Acknowledgements pay for it.** Two nodes cannot save that backlog as fast as it comes, and the slices no longer fall behind in its place. A healthy gateway at 8M also holds its fixes for 0.9 s in every 10.
+With the first steps of the new pipeline too, [the fleet held](where-the-time-goes.md#with-alerts-first-and-the-first-steps-of-the-new-pipeline) in its one run: 1.88 s, and acknowledgements of 69 ms, 2.2 s and 3.8 s.
+At the brief's load, one short run of a build between the two gave 0.39 s for the kill's slice, and acknowledgements of 32 ms, 89 ms and 197 ms. No run of the old build was made beside it. It had taken 0.3 to 0.5 s.
+
+**By itself this misses the 2 s, and acknowledgements pay for it.** Two nodes cannot save that backlog as fast as it comes, and the slices no longer fall behind in its place. A healthy gateway at 8M also holds its fixes for 0.9 s in every 10.
 
 The parts were not timed apart, since a run takes seven minutes. The profile gives some of them: the hold saved 4.1 core-seconds before the alerts, and the order of jobs the 0.3 s of the stitch.
 Without standbys, segments and routes cost 1.91 core-seconds in the kill's slice, against 1.66. That is 0.06 s once, for which every slice had paid 66 ns a point.
@@ -57,6 +60,18 @@ Their limits are 10 s, 30 s and 768 MiB. In `overload`, the ordinary client once
 
 ## Wrong guesses
 
-- We took the survivors for equally loaded. In both traced runs, one of them judged over four times as much as the other. The second won all four of the dead node's shards in the first run, probably because its logs were a packet longer.
+- We took the survivors for equally loaded. In these traced runs, one of them judged over four times as much as the other. In the first run it had won all four of the dead node's shards, probably because its logs were a packet longer.
   So a lead that stays put in a burst may keep 8 shards on one node and 4 on the other. Whether moving two costs less than that was not measured.
 - The first profile put 1.35 cores under the archive. Names of types in the stacks had matched, so the script now drops them.
+
+## What is left
+
+The kill's slice takes 1.88 s, against 0.4 s for the prototype's stages. These are the next steps, by what that run's profile says they cost.
+
+1. **Let a new coordinator's triage wait until the slice is out:** 0.95 core-seconds on the node that was last, or about 0.4 s. A low priority is not enough, so the readers' jobs and `read::groups::rebuild_share` belong in the schedule. An SOS must not wait for that.
+2. **Keep the survivors' work.** A new attempt scatters all twelve shards again, and the dead node's four start from nothing: 0.5 core-seconds of segments, 0.9 of routes and 0.3 of scattering and sending. It is not built. Only the last part can be kept, and a backlog changes much of it.
+3. **Look at the routes in the gaps between stages,** when a fifth of the cores is idle. Today that begins after the chaining's second round.
+4. **Time the early passes anew.** Each now costs a merge, and the last still starts 0.3 s before the close.
+5. The pauses that spread commits and advances (`slice/spare_time.rs`) and the exports' polling are still outside the schedule.
+
+Not measured: three runs of each row, a comparison with the reference, senders that post a backlog in no special order, and 1,000 nodes.

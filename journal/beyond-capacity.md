@@ -32,12 +32,25 @@ The second row is from the sender's counts and the coordinator's log: we ended t
 So the throughput held, but **that is no proof for a cluster whose cores are full**: these had three times the room that their fleet needed, and the excess used it up.
 
 In a profile of its last minute, wording refusals took 3% of the cores, parsing 1% and screening newcomers 1%. So we did not build refusals in runs, or before parsing: a row's vehicle is not known until it is parsed.
-**The table of sleepers took 24%.** The sender gave up 23 million fixes, of held vehicles too, so we infer that those fell silent by turns. Two fifths of that time went to copying a table that a checkpoint still shared.
+**The table of sleepers took 24%.** About two fifths of that entered vehicles that had paused, and three tenths the late positions of refused ones.
+
+## The bytes of a vehicle
+
+The limit is the largest node's resident peak in a healthy run of `scripts/bench-capacity.py backlog`, less the 192 MiB that are set aside, for each vehicle. Each row is one run at 8M, with an empty route model.
+
+| build | healthy: the coordinator; the others | one down, in the backlog |
+|---|---|---|
+| `1b8bcf52` | 585; 556 to 563 | 653; 695 |
+| `2c09b9dc` | **523**; 472 to 490 | 528; 579 |
+
+The figures include freed memory that a node with room keeps, and gives back near its limit. The replayed labels have since saved about 15 more.
+So 520 has no margin on the coordinator, as 600 had none in a burst. **No run of 12M has been made with it.** If a node does pass `memory`, it refuses fixes.
+Three million a core is not measured either: it raises the old figure by a fifth, where a healthy point has become a third cheaper.
 
 ## What is left
 
 - Run 1.5 and 2 times the fleet where the cores are the limit, three times each, for long enough to have groups. N25 stays open until then.
-- Stop the sleepers' table from being copied while it is saved.
-- **N630 was not looked into.** Its story takes ten minutes of a whole cluster. A lead: a million vehicles fall silent together half a minute after its flood, just when its memory rose, and each then has a packed track, a row and perhaps that copy.
-- The two constants of memory are still set by hand, from the measurement below. A test with a counting allocator should hold them to the code.
+- Run 12M. Make the sleepers' table cheaper to edit, or keep refused vehicles out of it.
+- **N630 was not looked into.** Its story takes ten minutes of a whole cluster. A lead: a million vehicles fall silent together half a minute after its flood, just when its memory rose, and each then has a packed track and a row.
+- The two constants of memory are still set by hand, from the measurement above. A test with a counting allocator should hold them to the code.
 - One array of statuses for each batch is not built. K22's lottery among unread requests, F221's queue at a slow shard and K27 are open.

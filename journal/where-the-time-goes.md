@@ -10,7 +10,7 @@ The main job is to publish a closed slice's alerts while fixes pour in. These ta
 Three nodes have two pinned cores each, TLS and fsync. 40% of the fleet comes back from an outage of 40 s, and the coordinator is killed 50 ms before a close.
 Times are from the nodes' debug logs and the client. What the cores did is from a sample of each every 2 ms, idle ones too, and from a trace of every fsync.
 
-**This is half the target's size.** The target is 16M vehicles, but two constants refuse any beyond 11M, and 8M already miss the 2 s. All three nodes are on one virtual AMD EPYC, so the network has no delay.
+**This is half the target's size.** The target is 16M vehicles, but the nodes refused any beyond 11M, and now any beyond 12.8M, for their memory. 8M already strain them. All three nodes are on one virtual AMD EPYC, so the network has no delay.
 Compilers kept the machine's other 24 cores full. Other programs took only 0.1% of the nodes' cores, but they shared the cache and the memory: a healthy point cost 3,600 and 4,400 ns in two runs, against 2,900 on a calmer day.
 The builds are incremental ones. The route model was empty, and the events were checked only against the planted convoys.
 
@@ -86,3 +86,31 @@ In the other run, 3,650 timely fixes ended as `late`.
 
 The machines were busy, and half of their work could have waited. So [alerts go first](alerts-first.md), and then each stage must get less to do.
 The profile also shows two passes over every vehicle that earlier ones lacked, each as dear as the segments: finding the vehicles that pause (0.3 of six cores), and counting for triage (0.2 to 0.4).
+
+## With alerts first, and the first steps of the new pipeline
+
+This is commit `2c09b9dc` with the new limits on vehicles. It has the inboxes, the strips, the packed trips and archive files, and the quicker parsing, but not yet the replayed labels.
+It is **one run**, on a machine that was as busy. A healthy point cost 2,490 ns. The fleet held: no timely fix was late or given up.
+
+| from the close to the client | took | the limit | times the limit |
+|---|---|---|---|
+| healthy: half, and the last of 7 slices | 0.75; 0.99 s | 0.05 s | 15 |
+| the kill's slice | **1.88 s** | 0.15 s | 13 |
+| the next three | 1.45; 0.90; 1.01 s | 0.07 s | 13 to 21 |
+
+| the kill's slice, ms after the close | over | 50% | 90% | last | computing the slice | computing for ingest and others | sending | disk | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| sealed, and changes sent | 12 shards | 339 | 595 | 683 | 25% | 46% | 7% | 1% | 21% |
+| clustered | 2 nodes | 796 | 954 | 954 | 41% | 30% | 3% | 1% | 25% |
+| stitched and labelled | 2 nodes | 975 | 1,002 | 1,002 | 38% | 24% | 3% | 2% | 33% |
+| nominated | 2 nodes | 1,204 | 1,351 | 1,351 | 50% | 26% | 2% | 0% | 22% |
+| chained | 2 nodes | 1,557 | 1,755 | 1,755 | 68% | 26% | 1% | 0% | 6% |
+| routes scored | 2 nodes | 1,767 | 1,809 | 1,809 | 38% | 1% | 1% | 0% | 60% |
+| at the client | | | | 1,881 | | | | | |
+| **all: 7.5 core-seconds** | | | | | **41%** | **34%** | **4%** | **1%** | **20%** |
+
+Acknowledgements took 69 ms typically, 2.2 s for the slowest 1%, and 3.8 s at most.
+
+**Why the last were last: more work again.** The new coordinator was idle for 0.12 core-seconds, and the other node waited for it for 1.39. The coordinator spent 0.95 on the feed and triage, mostly on rebuilding the groups and loading triage's state.
+That work has the lowest priorities, but still took half of a core. We infer that the system had put both of the slice's threads on the other core.
+Two of the healthy slices ran on two nodes, since the third had found its share of the common disk slow.

@@ -45,7 +45,10 @@ KINDS = [
     ("disk", r"ext4_|jbd2|blk_|submit_bio|fdatasync|vfs_fsync|unlink"),
     ("sending", r"tcp_|sock_|net_rx|ring_core|aes_gcm|rustls::"),
     ("computing: page faults", r"asm_exc_page_fault|madvise"),
-    ("computing: storing fixes", r"ingest_backlog|store_backlog"),
+    (
+        "computing: storing fixes",
+        r"ingest_backlog|store_backlog|Shard>::merge|take_packed",
+    ),
     ("computing: sleepers", r"::sleepers::"),
     (
         "computing: archive",
