@@ -79,7 +79,15 @@ Next steps:
 4. With hundreds of sources, a parcel has few segments in each strip, and the gain is gone: 218 ns against 207, with 500 sources and 64 parts of 2M vehicles.
 
 `scan` now groups its small shards into sources of 32,768 segments, and has two parts a thread, not 16 at least. For 200,000 segments, 49 sources and 16 parts took 113 ns, and 4 and 2 took 59.
-Before that change and [the labels'](replayed-labels.md), `scan --threads 1` of 600 s of 200,000 vehicles ran at 0.78 and 0.89M fixes/s, against 0.49 and 0.56M for 0.6.1, with other streams' gains and on the busy machine.
+
+**`scan` missed its goal of twice 0.6.1's rate.** On one thread, 600 s of `continent` at 200,000 vehicles ran at 1.21, 1.03 and 1.23M fixes/s, against 0.91, 0.88 and 0.95M, in turn on the busy machine. The group events are the same bytes.
+
+| seconds, in the last pair | read | ingest | segments | routes | clusters | second judgement | chaining | all |
+|---|---|---|---|---|---|---|---|---|
+| 0.6.1 | 2.4 | 2.8 | 1.0 | 3.5 | 2.0 | 2.7 | 1.1 | 15.8 |
+| `4612f071` | 1.3 | 2.4 | 1.1 | 3.1 | 1.2 | 2.1 | 0.8 | 12.2 |
+
+Routes, ingest and both judgements' segments are now over 60% of it. Its shards still have about 1,600 vehicles each, a size that was chosen for the old store and the old labels. Try larger ones first.
 
 ## How it is checked
 
