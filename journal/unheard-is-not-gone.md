@@ -115,6 +115,32 @@ On seeds 1,000 to 1,399, which chose nothing:
 | crowds that really part in an outage, and are not two crowds within two minutes | 3. They were not traced. A half that silence has cut again would be held back |
 | five that leave during an outage: no later; within 30 s; within 90 s | 265; 350; 387, as before |
 
+## A long bend
+
+A tester (a model) found false convoys when most of a fast column fell silent on a bend (N662). Reckoning follows a tangent, so after 30 s at 20 m/s on a bend of 600 m it is 300 m off the road.
+Printing the reference's decisions and events showed that this fools a cut in three ways. The tester's guess, the first, fixed only a few of the tester's own runs.
+
+1. **The silent were no neighbours.** In one case the nearest was recorded 145 to 304 m from each piece. From places of 35 s earlier, it is 1 to 3 m.
+2. **Those that come back link nobody at first.** The pieces were let go in the slices just after the outage, when their neighbours were heard again but in no cluster with them. By reading, their means are reckoned backwards along a tangent.
+3. **Witnesses seemed to have left** in the cut's own slice, where the last of the silent are still reckoned.
+
+The new test draws columns of 100 to 200 at 10 to 25 m/s, on bends that take 0.2 to 1 m/s². It failed on 6 of its 24 seeds.
+
+| step, each with those above | false, of seeds 1,000 to 1,149 | the tester's column, of 10: 1,000 m; 600 m; 300 m | SUMO's true groups lost: as it is; a fifth out; half out |
+|---|---|---|---|
+| before | 32 | 2; 10; 9 | |
+| 1. places from `reckon_ms_max` earlier | 13 | 0; 10; 6 | 0; 0; 0 |
+| 2. any neighbour that is back is missing | 4 | 0; 0; 0 | 0; 0; 0 |
+| 3. no witnesses in the cut's own slice | 0 | not run | 0; 0; 0 |
+| 4. **as 2, but only within 60 m of the set** | 0 | 0; 0; 0 | 0; 0; 0 |
+
+Step 2 **failed** another test: 3 of 30 fives that left after an outage came 10 to 30 s late, since everyone around them was back. Step 4 mends that.
+After step 1, `reckon_ms_max` of 20 s or no second judgement each cured only 1 of 14 failing cases.
+
+Those seeds chose the steps. Seeds 3,000 to 3,149 chose nothing, and give no false group. Of 2,000 to 2,199, run at step 3, one does, and still does now ([N750](bugs/N750-slow-trackers-out-on-a-tight-bend.md)).
+With a fifth out, one of SUMO's groups is later and one more is found. As it is, convoys' IDs go from 850 to 852, with 9 false either way. Those runs used the reference.
+Of 400 fives that leave during an outage, 266 are no later, 351 within 30 s and 387 within 90 s, about as before.
+
 ## Cost
 
 Without cuts a shard sends 4 more bytes to each reducer. `scan --timings` ran on one thread, in the dev profile, three times alternately, on a busy machine. The input was 700 s of 60,000 vehicles, with a jam of 3,000 and a hot spot of 4,000.

@@ -1,6 +1,6 @@
 # N662: an outage on a long bend makes convoys of a crowd's pieces
 
-State: open. The reference gives the same events, so `verify` cannot see it.
+State: fixed; see [unheard is not gone](../unheard-is-not-gone.md#a-long-bend). The cause below was one of three. The reference gave the same events, so `verify` could not see it.
 
 **Found by** an independent tester (a model). Release 0.6.1 has it too, and on straight roads as well.
 

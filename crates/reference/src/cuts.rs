@@ -11,7 +11,7 @@ use crate::groups::{Snapshot, is_under_way};
 #[derive(Clone, Copy)]
 pub struct Member {
     pub number: usize,
-    /// Where it was at the start of the cut's slice.
+    /// Where it was before any member had fallen silent.
     pub place: Point,
     /// Whether it had moved in at most a quarter of the duration up to that slice.
     pub stood: bool,
@@ -42,6 +42,7 @@ pub fn update(cuts: &mut Vec<Cut>, slice: Slice, segments: &[Option<Segment>]) {
 /// What the sets of one slice are judged by.
 pub struct Present<'a> {
     pub settings: &'a Settings,
+    pub slice: Slice,
     pub segments: &'a [Option<Segment>],
     /// One duration's slices, up to this one.
     pub history: &'a VecDeque<Snapshot>,
@@ -115,7 +116,10 @@ impl Present<'_> {
         others.sort_by(|a, b| a.0.total_cmp(&b.0));
         let neighbours = Vec::from_iter(others.iter().filter(|it| it.0 <= others[0].0 + radius_m));
         let mut unheard = Vec::from_iter(neighbours.iter().map(|it| it.1));
-        unheard.retain(|it| self.place(it.number).is_none());
+        unheard.retain(|it| match self.place(it.number) {
+            Some(place) => it.unheard_in.is_some() && distance_m(&now, place) <= radius_m,
+            None => true,
+        });
         let is_back = 2 * own.iter().filter(|it| it.unheard_in.is_some()).count() > own.len();
         if !is_back && unheard.len() < neighbours.len() {
             let onset_end = Some(cut.slice + self.settings.onset_slices());
@@ -136,7 +140,8 @@ impl Present<'_> {
         let witnesses = heard.len().min(16);
         let staying = heard.iter().filter(|(stays, _)| *stays).count();
         let around = heard.iter().filter(|(stays, is_around)| *stays || *is_around).count();
-        if witnesses > 0 && (staying == 0 || witnesses - staying > around) {
+        let are_away = witnesses > 0 && (staying == 0 || witnesses - staying > around);
+        if are_away && self.slice > cut.slice {
             return false;
         }
         if witnesses == 16 {

@@ -33,7 +33,7 @@ use convoy_core::{
     Event, Fix, Kind, Millis, Roster, RouteInput, Settings, SettingsChange, Slice, SliceEvents,
     TripEvent, Vehicle, Verdict,
 };
-use convoy_detect::track::{Trace, clean, place_at_start};
+use convoy_detect::track::{Trace, clean, place_before_cut};
 use convoy_routes::local::Scorer;
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
@@ -311,7 +311,7 @@ impl Reference {
             let unheard_in = present.place(number).is_none().then_some(slice);
             Some(Member {
                 number,
-                place: place_at_start(settings, slice, &view)?,
+                place: place_before_cut(settings, slice, &view)?,
                 stood: moves <= self.history.len() / 4,
                 drove: 2 * moves >= self.history.len(),
                 unheard_in,
@@ -334,6 +334,7 @@ impl Reference {
         let heads = crowds.iter().filter_map(|it| self.fleet.number(&it.vehicles[0]));
         let present = Present {
             settings,
+            slice,
             segments,
             history: &self.history,
             heads_of_crowds: heads.collect(),

@@ -29,13 +29,15 @@ const LEAVERS: usize = 5;
 /// When it was received, and whose it is.
 type Row = (Millis, String, Fix);
 
-/// Vehicles in lanes along a wide bend.
+/// Vehicles in lanes along a bend.
 #[derive(Clone, Debug)]
 struct Crowd {
     size: usize,
     lanes: usize,
     spacing_m: f64,
     speed_mps: f64,
+    /// The bend's radius.
+    bend_m: f64,
     /// How much faster each lane is than the one before.
     shear_mps: f64,
     /// How far stop-and-go waves move a vehicle to and fro, against the mean flow.
@@ -98,6 +100,7 @@ impl Crowd {
             lanes,
             spacing_m,
             speed_mps,
+            bend_m: 9_000.0,
             shear_mps: if is_slow && rng.random() { rng.random_range(0.0..0.3) } else { 0.0 },
             wave_m: if is_slow && rng.random() { 10.0 * speed_mps } else { 0.0 },
             intervals_s: *rates_s.choose(rng).unwrap(),
@@ -112,7 +115,6 @@ impl Crowd {
 
     /// Metres east and north.
     fn place_m(&self, vehicle: usize, time_s: f64) -> [f64; 2] {
-        const BEND_M: f64 = 9_000.0;
         let (row, lane) = if vehicle < LEAVERS {
             (self.rank(0) / self.lanes + vehicle, 0)
         } else {
@@ -121,8 +123,8 @@ impl Crowd {
         let back_m = row as f64 * self.spacing_m;
         let wave_m = self.wave_m * (TAU * (time_s / 90.0 - back_m / 900.0)).sin();
         let speed_mps = self.speed_mps + lane as f64 * self.shear_mps;
-        let angle = (speed_mps * time_s - back_m + wave_m) / BEND_M;
-        let radius_m = BEND_M - 4.0 * lane as f64;
+        let angle = (speed_mps * time_s - back_m + wave_m) / self.bend_m;
+        let radius_m = self.bend_m - 4.0 * lane as f64;
         [radius_m * angle.sin(), radius_m * angle.cos()]
     }
 }
@@ -442,6 +444,36 @@ fn trackers_that_stop_one_after_another_make_no_convoy_of_a_part_of_a_column() {
             return Ok(false);
         }
         if let Some(slice) = first_alert(&case.events()) {
+            return Err(format!("an alert after {} slices: {case:?}", slice - slice_of(0.0)));
+        }
+        Ok(first_alert(&case.events_without_cuts()).is_some())
+    });
+}
+
+/// Before they are unheard, the silent are reckoned along a tangent, far off the road.
+#[test]
+fn silence_on_a_long_bend_makes_no_convoy_of_a_part_of_a_column() {
+    try_all(24, |seed| {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut case = Case::new(seed);
+        let (size, lanes) = (rng.random_range(100..=200), rng.random_range(2..=3));
+        let (spacing_m, speed_mps) = (rng.random_range(15.0..25.0), rng.random_range(10.0..25.0));
+        // The column must not catch up with its own tail.
+        let least_m = (size / lanes) as f64 * spacing_m / 4.0;
+        let sideways_mps2: f64 = rng.random_range(0.2..1.0);
+        let bend_m = (speed_mps * speed_mps / sideways_mps2).max(least_m);
+        let (shear_mps, wave_m) = (0.0, 0.0);
+        case.crowd =
+            Crowd { size, lanes, spacing_m, speed_mps, bend_m, shear_mps, wave_m, ..case.crowd };
+        let outage = case.outage.as_mut().unwrap();
+        outage.span_s.end = outage.span_s.start + rng.random_range(60.0..170.0);
+        outage.share = rng.random_range(0.5..0.8);
+        outage.victims = Victims::Scattered;
+        case.end_s = outage.span_s.end + 240.0;
+        if first_alert(&case.heard().events_without_cuts()).is_some() {
+            return Ok(false);
+        }
+        if let Some(slice) = first_alert(&case.events()).filter(|&it| it < case.earned_from()) {
             return Err(format!("an alert after {} slices: {case:?}", slice - slice_of(0.0)));
         }
         Ok(first_alert(&case.events_without_cuts()).is_some())

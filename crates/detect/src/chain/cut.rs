@@ -77,7 +77,7 @@ impl Gait {
 /// What a cut records of one member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Share {
-    /// Where it was at the start of the cut's slice.
+    /// Where it was before any member had fallen silent.
     pub place: Point,
     pub gait: Gait,
     /// The first slice, from that one on, in which it had no segment.
@@ -247,12 +247,14 @@ pub fn holds(settings: &Settings, slice: Slice, fellows: &[Fellow], set: &HashSe
         return true;
     }
     let nearest = nearest_then(settings, &company, &others);
-    if !is_in_doubt(settings, slice, &own, &nearest) {
+    if !is_in_doubt(settings, slice, &own, &company, &nearest) {
         return false;
     }
     let heard = nearest.iter().filter(|(_, fellow)| fellow.place.is_some());
     let witnesses = Vec::from_iter(heard.take(WITNESSES).copied());
-    if has_left(settings, &company, &witnesses, &others) {
+    // In a cut's own slice, some that have fallen silent are still reckoned, which takes them off a bend.
+    let is_fresh = own[0].cut.is_none();
+    if !is_fresh && has_left(settings, &company, &witnesses, &others) {
         return false;
     }
     if witnesses.len() == WITNESSES {
@@ -308,11 +310,21 @@ fn is_in_doubt(
     settings: &Settings,
     slice: Slice,
     own: &[&Fellow],
+    company: &[&Fellow],
     nearest: &[(f64, &Fellow)],
 ) -> bool {
     let Some(&(least_m, _)) = nearest.first() else { return false };
     let neighbours = &nearest[..nearest.partition_point(|it| it.0 <= least_m + settings.radius_m)];
-    let unheard = neighbours.iter().map(|it| it.1).filter(|it| it.place.is_none());
+    // One that is back, and right beside them, counts too. Its mean is at first reckoned backwards, and on
+    // a bend that links it to none of them.
+    let places = Places::new(company.iter().filter_map(|it| it.place));
+    let is_unheard = |fellow: &&Fellow| match fellow.place {
+        Some(place) => {
+            fellow.then.unheard_in.is_some() && places.distance_m(place) <= settings.radius_m
+        }
+        None => true,
+    };
+    let unheard = neighbours.iter().map(|it| it.1).filter(is_unheard);
     if unheard.clone().count() == neighbours.len() {
         return true;
     }

@@ -10,7 +10,7 @@ use super::history::Past;
 use super::nominate::Reserve;
 use super::{Segments, Shard};
 use crate::chain::{CutId, Fellow, Gait, Nominations, Share, Wanted};
-use crate::track::place_at_start;
+use crate::track::place_before_cut;
 
 /// One vehicle's shares, oldest first.
 pub type Shares = Vec<(CutId, Share)>;
@@ -126,7 +126,7 @@ impl Shard {
     ) -> Option<Fellow<'_>> {
         let view = self.fleet.fixes(past.slot, &self.rule).cleaned_view(&self.earlier_window());
         let share = Share {
-            place: place_at_start(self.settings(), self.next, &view)?,
+            place: place_before_cut(self.settings(), self.next, &view)?,
             gait: Gait::of(self.settings(), past.moving),
             unheard_in: None,
         };

@@ -126,15 +126,18 @@ pub(crate) fn segment_at(
     Some(Segment { jumps, ..segment })
 }
 
-/// Where a cleaned view puts a vehicle at a slice's start: as an end is placed, or else at its latest fix.
-pub fn place_at_start(settings: &Settings, slice: Slice, fixes: &[Fix]) -> Option<Point> {
+/// Where a cleaned view puts a member of a slice's cut: as an end is placed, or else at a fix.
+///
+/// The instant lies before the reckoning of those that have just fallen silent, which leaves a bend.
+pub fn place_before_cut(settings: &Settings, slice: Slice, fixes: &[Fix]) -> Option<Point> {
     let track = Cleaned { settings, fixes };
-    let start_ms = settings.start_of(slice);
-    let passed = track.passed(start_ms);
-    let Some([a, b]) = picks::pick_end(settings, &track, passed, start_ms) else {
-        return fixes[..passed].last().map(|fix| fix.point);
+    // The view must also hold the fix before that instant.
+    let then_ms = settings.start_of(slice) - settings.reckon_ms_max.min(settings.look_back_ms / 2);
+    let passed = track.passed(then_ms);
+    let Some([a, b]) = picks::pick_end(settings, &track, passed, then_ms) else {
+        return fixes[..passed].last().or(fixes.first()).map(|fix| fix.point);
     };
-    Some(Line::new(spot(&fixes[a], start_ms), spot(&fixes[b], start_ms), 0.0).point())
+    Some(Line::new(spot(&fixes[a], then_ms), spot(&fixes[b], then_ms), 0.0).point())
 }
 
 /// Whether a vehicle can have gone from `a` to the later fix `b`.
