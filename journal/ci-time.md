@@ -91,3 +91,14 @@ A run on 32 cores had grown to 932 s of `test`, with the other steps beside it, 
 | `known_bugs`, whose clusters mostly wait, runs beside `faults`, four scripts at a time. | 240 s |
 
 Left alone: less optimisation in the tests' build, since the longest tests are simulations; and scenarios beside the builds, which failed before.
+
+## From 1,950 s
+
+Version 5 brought more scripts, and a second old release to build. `upgrade` took 785 s and bounded the first phase. `known_bugs` took 1,132 s and bounded the second, beside 905 s of `faults`.
+
+| change | its own gain, estimated |
+|---|---|
+| The upgrade's two checks and its scripts run side by side. | 80 s, since `kafka` then bounds the phase at 703 s |
+| Five scripts run at a time on 32 cores, not four. They use about one core together. | 190 s |
+
+The goal of 20 minutes needs fewer builds. The first phase compiles convoy four times, and a Kafka broker once.
