@@ -3,8 +3,7 @@
 //! Each slice needs much the same memory as the one before. By default mimalloc would return it
 //! after a second, and the next slice would wait for the system to clear and map it again. Returning
 //! small pieces also breaks up huge pages. So freed memory is kept through a cycle of
-//! checkpoints. What only a burst needed goes back after that. Near the limit it is kept for less and
-//! less time, so what each slice uses again is the last to go.
+//! checkpoints. What only a burst needed goes back after that, and all of it if memory is short.
 //!
 //! mimalloc spreads large blocks over all its address space, and would in time keep two thirds more
 //! than was ever in use. So on Linux a node takes those from a [`Pool`].
@@ -35,8 +34,6 @@ const PURGE_KIB_MIN: mi_option_t = 44;
 const PURGE_DELAY_MS: c_long = 3_600_000;
 /// While memory is short, pieces this small go back, so that a flood's scattered blocks hold little.
 const SHORT_PIECE_BYTES: usize = 64 << 10;
-/// Memory is short within one part in so many of the limit.
-const SHORT_PARTS: u64 = 16;
 /// A little more than the minute in which a node does everything once.
 const KEEP: Duration = Duration::from_secs(70);
 const WATCH_EVERY: Duration = Duration::from_millis(250);
@@ -125,9 +122,13 @@ pub fn keep_freed_memory(bytes_max: u64) {
             std::thread::sleep(pause);
             let held = memory_stats::memory_stats().map_or(bytes_max, |m| m.physical_mem as u64);
             pause = if held < bytes_max / 2 { WATCH_WITH_ROOM_EVERY } else { WATCH_EVERY };
-            let idle = time_to_keep(held, bytes_max);
-            let piece_bytes = if idle < KEEP { SHORT_PIECE_BYTES } else { HUGE_PAGE_BYTES };
-            if collected.elapsed() > idle {
+            let is_short = held > bytes_max / 16 * 15;
+            let (idle, piece_bytes) = if is_short {
+                (Duration::ZERO, SHORT_PIECE_BYTES)
+            } else {
+                (KEEP, HUGE_PAGE_BYTES)
+            };
+            if is_short || collected.elapsed() > KEEP {
                 set_option(PURGE_KIB_MIN, (piece_bytes >> 10) as c_long);
                 // SAFETY: it has no precondition, and may be called from any thread.
                 unsafe { mi_collect(true) };
@@ -140,14 +141,6 @@ pub fn keep_freed_memory(bytes_max: u64) {
     });
 }
 
-/// For how long freed memory is kept. To return all of it as soon as memory is short would have a node
-/// that needs nearly its limit fault the same pages in again, several times a second.
-fn time_to_keep(held_bytes: u64, bytes_max: u64) -> Duration {
-    let room = bytes_max.saturating_sub(held_bytes) as f64;
-    let ample_room = (bytes_max / SHORT_PARTS).max(1) as f64;
-    KEEP.mul_f64((room / ample_room).min(1.0))
-}
-
 fn set_option(option: mi_option_t, value: c_long) {
     // SAFETY: it stores one aligned word, which other threads only read, and any value is valid.
     unsafe { mi_option_set(option, value) };
@@ -156,13 +149,6 @@ fn set_option(option: mi_option_t, value: c_long) {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn what_each_slice_uses_again_is_kept_until_the_last_hundredth_of_the_limit() {
-        let kept_s =
-            [500, 937, 950, 990, 1_000, 2_000].map(|it| time_to_keep(it << 20, 1_000 << 20));
-        assert_eq!(kept_s.map(|it| it.as_secs()), [70, 70, 56, 11, 0, 0]);
-    }
 
     #[test]
     fn the_option_is_the_purge_delay() {
