@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::{FixBatch, Verdict};
+use convoy_core::{Fix, FixBatch, Verdict};
 use convoy_net::Address;
 use convoy_replica::Members;
 use convoy_service::ServiceError;
@@ -197,7 +197,8 @@ pub(super) async fn screen(
 }
 
 /// Which rows are of the shard's own vehicles. A fix whose time rules it out goes with them, so that it
-/// gets its final verdict and is not retried for ever.
+/// gets its final verdict and is not retried for ever. So does a press, which must reach a person however
+/// full the shard is. The rates of alarms bound how many vehicles come in that way.
 async fn held_rows(copy: &ShardCopy, batch: &FixBatch) -> Vec<bool> {
     let (settings, open) =
         (copy.machine.charter.settings, copy.machine.progress.borrow().sealed + 1);
@@ -206,7 +207,8 @@ async fn held_rows(copy: &ShardCopy, batch: &FixBatch) -> Vec<bool> {
     // slow the shard down just when it is full.
     let are_held = copy.machine.glance(|state| state.shard.holds_each(batch)).await;
     let rows = batch.iter().zip(are_held);
-    rows.map(|((_, fix), is_held)| is_held || !timely_ms.contains(&fix.time_ms)).collect()
+    let is_exempt = |fix: Fix| fix.alarms.has_press() || !timely_ms.contains(&fix.time_ms);
+    rows.map(|((_, fix), is_held)| is_held || is_exempt(fix)).collect()
 }
 
 /// The verdicts of the whole batch, in which the rows that were not taken are told to retry.

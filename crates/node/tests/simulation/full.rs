@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use convoy_core::evidence::Ask;
-use convoy_core::{Fix, FixBatch, Point, Verdict};
+use convoy_core::{Alarms, Fix, FixBatch, Point, Verdict};
 use convoy_service::{Ingested, Service, ServiceError};
 use tokio::time::sleep;
 
@@ -62,6 +62,21 @@ fn a_full_cluster_serves_its_vehicles_and_takes_others_once_those_have_gone() {
         sleep(seconds(60.0)).await;
         assert!(!is_full());
         assert_eq!(report(&cluster, fleet..fleet + 50).await, [Verdict::Saved; 50]);
+    });
+}
+
+#[test]
+fn a_full_cluster_takes_the_sos_of_a_vehicle_that_it_does_not_hold() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        report(&cluster, 0..3 * VEHICLES_MAX).await;
+        sleep(seconds(1.0)).await;
+        let fix = Fix::new(cluster.now_ms(), Point::from_degrees(50.0, 10.0));
+        let mut batch = FixBatch::default();
+        batch.push(b"calm", &fix).unwrap();
+        batch.push(b"pressed", &Fix { alarms: Alarms::SOS, ..fix }).unwrap();
+        let verdicts = cluster.node(0).unwrap().ingest("", batch).await.verdicts;
+        assert_eq!(verdicts, [Verdict::Retry, Verdict::Saved]);
     });
 }
 
