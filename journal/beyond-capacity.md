@@ -8,11 +8,14 @@ slices then overran and paused ingest, and each refusal was worded for every row
 | change | its gain | test |
 |---|---|---|
 | [Alerts go first](alerts-first.md), so slices no longer overrun for ingest's sake. | In that entry | |
-| The time for which a freed page is kept shrinks with the room: from 70 s at 15/16 of `memory` to none at the limit. It had dropped to none at once. What every slice uses again now stays until the last hundredth. | Up to the 0.7 cores of that profile. Not timed by itself. | Only of the rule |
 | A busy gateway takes 20,000 late fixes a second (N25). Only those under way had been bounded, and every refused fix comes back as a late one. | 100,000 a second had passed in the test. | `late_fixes_take_little_of_a_gateway…` |
 | A token that does not fit stops short of what the tokens that grow less are about to use (N355). | The young token is never refused. | `a_flood_costs_nothing_to_a_large_token_that_began_45_s_before` |
 | The leader's refusal is one pure function of its room, in `ingest/room.rs`. | None in speed | Its own |
 | A vehicle reserves 520 bytes in place of 600, and a core may have 3 million in place of 2.5. | 12.8M fit three nodes of 6,553 MiB. | |
+
+**Keeping freed pages for less and less time was undone** (`b7ed329f` has the code). They were kept for 70 s at 15/16 of `memory`, and not at all at the limit. That was meant to save the 0.7 cores of page faults, and was never timed.
+But it let nodes sit at their limit. In `overload`, on a busy machine, one reached 529 of its 512 MiB, and the control log's lead changed hands twenty times in two minutes. Triage began anew each time, and webhooks were still behind after 120 s.
+A node over its limit hands its leads over, and none had called itself slow, so we infer that cause. In a second run the nodes stayed at 450 to 500 MiB, and the lead moved five times. The next try must keep its distance from the limit.
 
 **A failed first form of N355's fix** counted the others' growth against every large token. After a change of leader, a steady token that fitted was then refused, since the flood looked small again.
 The simulation's `a_new_leader_tells_a_large_steady_token_from_a_flood` found it.
