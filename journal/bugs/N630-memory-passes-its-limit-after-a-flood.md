@@ -15,3 +15,8 @@ With a million vehicles and 1,536 MiB, one node had reached 1,845 MiB just after
 
 **A smaller story did not show it.** It had 10 s of history, 400,000 standing vehicles that went on sending, no faults, and four exports from 140 s after the flood.
 The peak was 963 MiB on `4185a9b2`, which had saved 17.1 million of the flood's fixes, and 776 MiB on 0.6.1, which had saved 13.5 million. So it is not known whether 0.6.1 has the fault.
+
+**It is still there after the new pipeline,** on `4612f071`: 1,273, 1,325 and 1,308 MiB with `memory` 1,024 MiB, in [run B](../promises-after-the-new-pipeline.md).
+All three nodes rose by about 200 MiB within the same 10 s, about two minutes after the flood and the load had ended, and fell back within 30 s. Both exports had ended 50 s before, though `verify` still ran.
+That points to work that every copy does for one slice, such as dropping the silent vehicles' tracks, and not to the readers. It was not profiled.
+Run C, on `ec96df4f`, had a like step of 160 to 220 MiB on all nodes, 90 s after its load had ended and while exports ran. With `memory` 1,536 MiB, it stayed within the limit.

@@ -1,0 +1,18 @@
+# N780: a full cluster puts off the SOS of a vehicle that it does not hold
+
+State: open. No fix has been tried. 0.6.1 has it too.
+
+**Found by** an independent tester (a model), in [the check of the promises](../promises-after-the-new-pipeline.md).
+
+**Steps.** Start three nodes with `memory` 384 MiB and two tokens. With one, send a fix for each of 1.8 million new vehicles, from six senders in bodies of 50,000.
+Status then says "it has as many vehicles as its memory holds". With the other token, send `{"vehicle":"t0","time":NOW,"lat":-20,"lon":30,"alarm":"sos"}` every 0.5 s.
+
+**How it shows.** Every try gets 503 `put_off`, and no board shows the SOS. After 48 s its slice has closed, and it is taken as a late fix. That happened to 4 of 4 on `ec96df4f`, and to 4 of 4 on 0.6.1.
+An SOS without a fix passes in 0.1 s, and so does a late one. Nothing is lost if the sender goes on trying, and `SosTime` counts only from the answer, so no promise's letter is broken.
+The vehicles here were new. By reading, a parked truck that wakes to send an SOS is not held either.
+
+**Cause,** by reading. `screen` in `node/src/ingest/newcomers.rs` refuses the rows of vehicles that the shard does not hold, whatever their alarms.
+A light token has a sixteenth more room, but a quick flood overshoots that too. `is_to_keep` in `ingest/late.rs` keeps the alarm of a late, repeated or conflicting row, and not that of a row that must be retried.
+
+**A way to fix it.** Keep such a row's alarm by the late path, which has its own bounds, and still answer `retry` for its position. The retry must then count as a repeat of that press.
+Letting every row with an alarm past the screen would be simpler, but a flood with alarms would then pass the limit on vehicles.
