@@ -5,7 +5,7 @@ It used that check's clients and judge, which that entry describes, and added re
 
 No acknowledged position, SOS, zone or action was found lost or altered, and the events equalled the reference's. Three faults showed, each after a flood:
 
-- [N780](bugs/N780-full-cluster-puts-off-an-sos.md): a full cluster puts off a new vehicle's timely SOS until it is late. 0.6.1 does too.
+- [N780](bugs/N780-full-cluster-puts-off-an-sos.md): a full cluster puts off a new vehicle's timely SOS until it is late. 0.6.1 does too. It was fixed after these runs.
 - [N781](bugs/N781-restart-after-a-flood-refuses-a-steady-token.md): after a restart of all, a steady token is refused until the flood's fixes expire. 0.6.1 does too.
 - [N630](bugs/N630-memory-passes-its-limit-after-a-flood.md): memory still passes its limit.
 

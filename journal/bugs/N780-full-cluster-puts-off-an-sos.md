@@ -1,6 +1,6 @@
 # N780: a full cluster puts off the SOS of a vehicle that it does not hold
 
-State: open. No fix has been tried. 0.6.1 has it too.
+State: fixed. `held_rows` now exempts a press, which `a_full_cluster_takes_the_sos_of_a_vehicle_that_it_does_not_hold` tests. The steps below were not run again on the fix. 0.6.1 has the fault.
 
 **Found by** an independent tester (a model), in [the check of the promises](../promises-after-the-new-pipeline.md).
 
@@ -14,5 +14,4 @@ The vehicles here were new. By reading, a parked truck that wakes to send an SOS
 **Cause,** by reading. `screen` in `node/src/ingest/newcomers.rs` refuses the rows of vehicles that the shard does not hold, whatever their alarms.
 A light token has a sixteenth more room, but a quick flood overshoots that too. `is_to_keep` in `ingest/late.rs` keeps the alarm of a late, repeated or conflicting row, and not that of a row that must be retried.
 
-**A way to fix it.** Keep such a row's alarm by the late path, which has its own bounds, and still answer `retry` for its position. The retry must then count as a repeat of that press.
-Letting every row with an alarm past the screen would be simpler, but a flood with alarms would then pass the limit on vehicles.
+**Another way** would keep such a row's alarm by the late path, which has its own bounds, and still answer `retry` for its position. A flood of presses could then not pass the limit on vehicles. It was not built.
