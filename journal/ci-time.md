@@ -102,3 +102,5 @@ Version 5 brought more scripts, and a second old release to build. `upgrade` too
 | Five scripts run at a time on 32 cores, not four. They use about one core together. | 190 s |
 
 The goal of 20 minutes needs fewer builds. The first phase compiles convoy four times, and a Kafka broker once.
+
+Both gains are unmeasured. In the one run since, the host took up to two thirds of the virtual CPUs' time, and the first phase lasted 1,185 s.

@@ -1,0 +1,82 @@
+# Half the cost: the new pipeline against 0.6.1
+
+**The goal of half the CPU is missed: a point costs 0.80 of what it did.** 8M vehicles stayed within the target's times in two runs of three, and with 0.6.1 in none. 12M did in none.
+No run was compared with the reference, so none is shown to *hold* in the full sense.
+
+## Method
+
+Release 0.6.1 (`7fad8ab7`) and `f4861230` ran in turn, 0.6.1 first, three times each. No run was discarded. The machine was a virtual AMD EPYC with 32 cores and 128 GiB that ran nothing else, on a shared host.
+Each commit used its own script and generator:
+
+    cargo build --release --bin convoy
+    run() {
+        timeout --foreground 400 taskset -c "$2" scripts/bench-capacity.py backlog target/release/convoy \
+            --vehicles "$1" --port "$3" --seed 23 --warm-up-s 250 --healthy-s 20 --down-s 20 --back-s 30
+    }
+    run 12000000 0-15 19900 & run 8000000 16-31 19800; wait
+
+Three nodes have two pinned cores and 6,553 MiB each, with TLS and fsync. 40% of the fleet comes back from an outage of 40 s, and the coordinator is killed 50 ms before a close.
+The two sizes ran at once, and shared the caches and one disk. So each 8M cluster had an overloaded neighbour, and 0.6.1's was the more overloaded. We also printed each phase as it ended, and the cluster's status at a timeout.
+
+| runs 1; 2; 3 | 0.6.1 | `f4861230` |
+|---|---|---|
+| the virtual CPUs' wait for the host, s | **1,045**; 2; 47 | 1; 30; 2 |
+
+The host disturbed 0.6.1's first run badly. It is in the tables, but do not count a gain against it.
+
+## 8 million vehicles
+
+| runs 1; 2; 3 | 0.6.1 | `f4861230` | goal |
+|---|---|---|---|
+| CPU a point, healthy, ns | 3,919; 3,021; 2,859 | 2,427; 2,294; 2,407 | half: **missed**, 0.80 by the medians |
+| cores in use with one down, of 4 | 3.39; 2.83; 3.31 | 2.73; 3.18; 2.55 | |
+| the same a point, ns (an estimate) | 2,420; 2,020; 2,370 | 1,950; 2,270; 1,820 | |
+| resident bytes a vehicle, healthy, largest node | 571; 568; 571 | 493; 489; 492 | 400: **missed** |
+| largest node at any time from then on, MiB | 5,540; 4,998; 5,327 | 4,481; 4,479; 4,414 | |
+| slowest alert before the kill, ms | 1,491; 1,227; 1,097 | 999; 740; 942 | |
+| the kill's slice, the slowest of every run, ms | 4,743; 3,112; 3,838 | 1,742; **2,848**; 1,967 | 2 s: **missed in one run**. 1 s: **missed** |
+| the next slice, ms | 4,298; 1,225; 3,067 | 808; **2,094**; 945 | |
+| acknowledgements, typical, ms | 91; 66; 72 | 68; 70; 66 | |
+| at the 99th percentile, ms | 5,620; 1,208; 3,023 | 2,378; 4,657; 2,824 | to be reported |
+| at most, ms | 9,683; 1,743; 4,719 | 4,276; **12,427**; 5,382 | |
+| retries, millions | 1.60; 0.38; 0.93 | 0.83; 2.08; 0.58 | |
+| timely fixes late, and fixes given up | none | none | none: met |
+| the returning node is ready, s | over 29; 23.9; over 29 | 14.7; 14.9; 15.0 | 10: **missed** |
+| within the target's times | no; no; no | yes; **no**; yes | |
+
+The estimate divides by 28 million points: 20 s of the usual load, and the second half of the backlog. Only two copies work then, so it cannot be set beside the healthy figure.
+In every run about 791,000 fixes were late that had not been sent a second before their close.
+
+## 12 million vehicles
+
+The timeout ended every run but the new commit's third. The others' alerts are from the last slices in the cluster's status or from the generator's last line, and their counts of fixes include the warm-up.
+
+| runs 1; 2; 3 | 0.6.1 | `f4861230` | goal |
+|---|---|---|---|
+| cores in use, healthy, of 6 | 4.87; 4.99; 4.90 | 3.55; 3.68; 3.46 | |
+| CPU a point, healthy, ns | not known: it did not take all points | 2,368; 2,452; 2,310 | |
+| cores in use with one down, of 4 | 3.50; 3.76; 3.60 | 3.60; 3.70; 3.62 | |
+| largest node, healthy, MiB | 6,142; 6,206; 6,205 | 5,607; 5,737; 5,682 | |
+| the same in bytes a vehicle | | 490; 501; 497 | |
+| largest node at any time from then on, MiB | 6,148; 6,763; 7,254 | 6,669; 6,767; 6,612 | the limit is 6,553 |
+| slowest alert that we saw, s | 16.4; 15.2; 16.6 | 12.4; 15.2; 5.4 | 2 |
+| fixes given up, millions | 248; 31; 39 | not known; 8.3; none | none |
+| the returning node is ready, s | 23.3; over 29; over 29 | 25.5; 25.8; 23.4 | |
+| holds | no; no; no | no; no; no | 12M: **missed** |
+
+The one whole run was the best of the three. Its alerts took 0.8 to 1.4 s before the kill, **2.4 s in the kill's slice**, and then 2.9, 3.0, 3.4 and 5.4 s.
+17,902 timely fixes were late, and 14.8 million were tried again. Acknowledgements took 234 ms typically, 7.6 s at the 99th percentile, and 13.7 s at most.
+
+## How to read it
+
+- **Three gains are clear,** with ranges that do not overlap: a fifth less CPU, 14% less memory, and a node that is ready in 15 s in place of 24 or more. The last two pairs, without the disturbed run, give 0.76 and 0.84 of the CPU.
+- **The kill's slice takes half as long** by the medians, but has no margin: one run passed by 33 ms. The run that missed was the one in which the host made the new commit wait most. That may be the cause, but was not shown.
+- **Acknowledgements in the burst are no better,** and their slowest was the new commit's.
+- **At 12M, the trouble grows after the kill's slice.** The two survivors use 90% of their cores, and in every run a node passes its memory's limit while the third returns. Which of the two makes the later slices slow was not looked into.
+
+## Not checked
+
+- **The events were not compared with the reference.** `verify` takes about 300 s at 8M, and the time had run out. The planted convoys showed no fault in the seven runs that ended, but groups are only just being reported after 250 s.
+- `f4861230` kept freed memory for longer near the limit, which was [then undone](beyond-capacity.md). That bears on 12M, whose nodes reached their limit, and not on 8M.
+- The runs lasted six minutes, where the target asks for 30. The route model had not grown, and the healthy CPU is of only 20 s. The node was down for 20 s, against 40 s in the earlier figure of 26 s for its return.
+- These goals were not measured here: 16M; the brief's load; dirty feeds, JSON and UUIDs; a single posted position; `scan`; senders that post in no special order; 1.5 and 2 times the fleet that holds; 1,000 nodes.
