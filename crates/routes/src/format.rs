@@ -6,7 +6,9 @@ use serde::de::DeserializeOwned;
 /// A slice's change to a shard's trips.
 pub(crate) const OUTCOME: u8 = 2;
 pub(crate) const TRIPS: u8 = 5;
+/// The parts of the knowledge, and its head.
 pub(crate) const KNOWLEDGE: u8 = 6;
+pub(crate) const HEAD: u8 = 7;
 pub(crate) const CHECKPOINT: u8 = 1;
 
 #[derive(Debug, thiserror::Error)]

@@ -58,6 +58,8 @@ pub(crate) struct KnowledgeAnnex {
     pub relay: Relay,
     /// The latest count of lost trips in each slice of the round, unless that is 0.
     pub lost: BTreeMap<usize, u64>,
+    /// [`Rules::thin_out`], by the latest lesson.
+    pub thins_out: bool,
 }
 
 impl Knowledge {
@@ -90,14 +92,15 @@ impl Knowledge {
 
     /// The same under other settings, which may make it forget.
     pub fn with_settings(mut self, settings: Settings) -> Self {
-        if std::mem::replace(&mut self.settings, settings) != settings
-            && self.annex.relay.is_under_way()
-        {
+        let before = std::mem::replace(&mut self.settings, settings);
+        if before != settings && self.annex.relay.is_under_way() {
             self.annex.relay = Relay::NotBegun;
         }
+        if before.route_bytes_max() < settings.route_bytes_max() {
+            Arc::make_mut(&mut self.model).districts.reopen();
+        }
         if self.model.bytes() > self.model_bytes_max() && !self.annex.relay.is_under_way() {
-            let bytes_max = self.model_bytes_max();
-            Arc::make_mut(&mut self.model).fit(bytes_max);
+            self.fit();
             // What is left lies scattered over all the pages that the model had.
             let parts = Vec::from_iter((0..self.parts()).map(|number| self.save_part(number)));
             (self, _) = Self::load_head(&self.save_head()).expect("it was just saved");
@@ -163,6 +166,7 @@ impl Knowledge {
         if let Some(baton) = &lesson.annex.baton {
             self.take_baton(baton);
         }
+        self.annex.thins_out = rules.thin_out();
         let turn = slice.rem_euclid(round_slices) as usize;
         self.censuses[turn] = lesson.census;
         self.annex.lost.insert(turn, lesson.annex.lost);
@@ -186,12 +190,18 @@ impl Knowledge {
 
     /// Ages the model, teaches it something, and keeps it within its bound.
     fn teach(&mut self, slice: Slice, teach: impl FnOnce(&mut Model)) {
-        let (bytes_max, model) = (self.model_bytes_max(), Arc::make_mut(&mut self.model));
+        let model = Arc::make_mut(&mut self.model);
         model.age(self.settings.end_of(slice));
         teach(model);
         if !self.annex.relay.is_under_way() {
-            model.fit(bytes_max);
+            self.fit();
         }
+    }
+
+    fn fit(&mut self) {
+        let bytes_max = self.model_bytes_max();
+        let model = Arc::make_mut(&mut self.model);
+        if self.annex.thins_out { model.thin_out(bytes_max) } else { model.fit(bytes_max) }
     }
 
     /// Has its slice's lesson carry the next share of it to all other copies, if any is due.
@@ -247,7 +257,7 @@ impl Knowledge {
 
     /// All but the parts.
     pub fn save_head(&self) -> Vec<u8> {
-        format::encode(format::KNOWLEDGE, &(self, &self.annex, self.parts()))
+        format::encode(format::HEAD, &(self, &self.annex, &self.model.districts, self.parts()))
     }
 
     pub fn save_part(&self, number: usize) -> Vec<u8> {
@@ -256,10 +266,12 @@ impl Knowledge {
 
     /// Returns knowledge that is not whole until so many parts have been loaded into it.
     pub fn load_head(bytes: &[u8]) -> Result<(Self, usize), FormatError> {
-        if bytes.first() != Some(&format::KNOWLEDGE) {
+        if bytes.first() != Some(&format::HEAD) {
             return legacy::load_head(bytes);
         }
-        let (knowledge, annex, parts) = format::decode(format::KNOWLEDGE, bytes)?;
+        let (mut knowledge, annex, districts, parts): (Self, _, _, _) =
+            format::decode(format::HEAD, bytes)?;
+        Arc::make_mut(&mut knowledge.model).districts = districts;
         Ok((Self { annex, ..knowledge }, parts))
     }
 

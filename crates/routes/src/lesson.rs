@@ -86,7 +86,7 @@ impl Lesson {
     pub fn from_bytes(bytes: &[u8]) -> Self {
         let (lesson, rest) = postcard::take_from_bytes(bytes).expect("a lesson is whole");
         let annex = match postcard::from_bytes(rest) {
-            Ok(Rules::Current) => postcard::from_bytes(rest).map_err(Into::into),
+            Ok(Rules::Third | Rules::Current) => postcard::from_bytes(rest).map_err(Into::into),
             _ => legacy::lesson_annex(rest),
         };
         Self { annex: annex.expect("a lesson is whole"), ..lesson }

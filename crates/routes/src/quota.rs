@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::lesson::Census;
-use crate::model::Model;
+use crate::model::{District, Model};
 
 /// Up to this size, the whole map learns at once. The model has room for about such a fleet's routes.
 const WHOLE_FLEET: usize = 2_200_000;
@@ -22,8 +22,6 @@ const LOST_MAX: usize = 1 << 21;
 const RICH_FLOW_TRIPS: u32 = 24;
 /// A trickle is one trip in so many.
 const TRICKLE: u64 = 4;
-/// A district is 2^20 of a point's units across: about 12 km, so that many trips stay within one.
-const DISTRICT_SHIFT: u32 = 20;
 const TURN_MS: Millis = 6 * 3_600_000;
 
 /// How many whole times the usual memory routes have, beyond the first. Each of them multiplies the
@@ -79,7 +77,7 @@ impl Quota {
             return true;
         }
         let (flows, trips) = model.starts(from);
-        let district = [from.lat_e7, from.lon_e7].map(|e7| (e7 >> DISTRICT_SHIFT).to_le_bytes());
+        let district = District::of(from).0.map(i32::to_le_bytes);
         let has_turn = draw(district.as_flattened(), self.turn) < self.odds;
         let trickles = trips > 0 && draw(&vehicle.to_le_bytes(), self.slice) < self.odds / TRICKLE;
         // A vehicle first seen on the move may be anywhere on its way.

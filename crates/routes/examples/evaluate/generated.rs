@@ -26,6 +26,8 @@ pub struct Args {
     /// Count trips that leave after so many seconds
     #[arg(long, default_value_t = 18_000)]
     after_s: i64,
+    #[arg(long, default_value_t = 0)]
+    route_memory_mib: u32,
     /// Declare every trip's destination
     #[arg(long)]
     declare: bool,
@@ -108,7 +110,8 @@ fn gaps_ms(args: &Args, trips: &[Trip]) -> BTreeMap<Vec<u8>, Vec<Range<Millis>>>
 
 /// Each trip that counts, how many had ended on its path when it set out, and its alerts.
 pub fn run_seed(args: &Args, seed: u64) -> Result<Vec<(Trip, usize, Vec<Alert>)>> {
-    let (settings, span_ms) = (Settings::default(), START_MS..START_MS + args.duration_s * 1_000);
+    let settings = Settings { route_memory_mib: args.route_memory_mib, ..Settings::default() };
+    let span_ms = START_MS..START_MS + args.duration_s * 1_000;
     let world = World::new(&TrafficOptions { seed, ..args.traffic.clone() })?;
     let planted = world.trips(span_ms.clone(), true);
     let mut trips: Vec<Trip> = planted

@@ -26,6 +26,8 @@ use crate::trips::{Batch, Declared, States, Trips};
 const PLACES: u8 = 3;
 const TILES: u8 = 4;
 const PAIRED_TILES: u8 = 5;
+/// That of its head until release 0.6.1. Its parts still have it.
+const HEAD_WITHOUT_DISTRICTS: u8 = 6;
 /// The format of the trips until release 0.3.0, and how many lanes its states had.
 pub(crate) const SHORT_TRIPS: u8 = 2;
 const SHORT_LANES: usize = 22;
@@ -40,6 +42,8 @@ pub(crate) enum Rules {
     /// Those of release 0.4.0, whose lessons do not say.
     First,
     Second,
+    /// Those of releases 0.6.0 and 0.6.1.
+    Third,
     #[default]
     Current,
 }
@@ -56,7 +60,12 @@ impl Rules {
     }
 
     pub fn teach_calls(self) -> bool {
-        self == Self::Current
+        matches!(self, Self::Third | Self::Current)
+    }
+
+    /// Whether a full model forgets rare roads everywhere, and not whole districts.
+    pub fn thin_out(self) -> bool {
+        self != Self::Current
     }
 }
 
@@ -80,6 +89,12 @@ pub(crate) fn lesson_annex(bytes: &[u8]) -> Result<LessonAnnex, FormatError> {
 }
 
 pub(crate) fn load_head(bytes: &[u8]) -> Result<(Knowledge, usize), FormatError> {
+    let (mut knowledge, parts) = decode_head(bytes)?;
+    knowledge.annex.thins_out = true;
+    Ok((knowledge, parts))
+}
+
+fn decode_head(bytes: &[u8]) -> Result<(Knowledge, usize), FormatError> {
     match bytes.first() {
         Some(&PLACES) => {
             let ((settings, _, conditions, censuses), parts): places::Head =
@@ -99,7 +114,13 @@ pub(crate) fn load_head(bytes: &[u8]) -> Result<(Knowledge, usize), FormatError>
             knowledge.annex = KnowledgeAnnex { habitual_novelty, relay, ..Default::default() };
             Ok((knowledge, parts))
         }
-        _ => Err(FormatError::Version(format::KNOWLEDGE)),
+        Some(&HEAD_WITHOUT_DISTRICTS) => {
+            let (mut knowledge, (habitual_novelty, relay, lost), parts): (Knowledge, _, _) =
+                format::decode(HEAD_WITHOUT_DISTRICTS, bytes)?;
+            knowledge.annex = KnowledgeAnnex { habitual_novelty, relay, lost, thins_out: true };
+            Ok((knowledge, parts))
+        }
+        _ => Err(FormatError::Version(format::HEAD)),
     }
 }
 

@@ -96,7 +96,7 @@ pub(crate) fn teach<Line: Into<Vec<(Spot, f32)>>, Sources>(
                 Rules::First,
                 ((route.trips + 0.5) as u8).max(1),
             );
-            model.fit(bytes_max);
+            model.thin_out(bytes_max);
         }
     }
 }

@@ -256,6 +256,9 @@ impl<'a> Company<'a> {
 
     /// Judges doing one of some things by a point.
     pub fn judge(&mut self, point: Point, kinds: u8) -> Verdict {
+        if self.model.has_given_up(point) {
+            return Verdict { at: point, ..Verdict::default() };
+        }
         if self.is_sample {
             self.gather(Some((point, kinds)));
         }

@@ -130,8 +130,10 @@ impl Look<'_> {
     fn judge_gap(&self, gap: Gap) -> Held {
         let (scene, model, origin) = (self.scene, self.scene.model, self.state.origin);
         let length_m = gap.from.distance_m(gap.to);
-        let is_judged =
-            self.state.has(flag::SCORED) && length_m < scene.settings.speed_mps_max * gap.span_s;
+        let way = [origin, gap.from, plane::towards(gap.from, gap.to, 0.5), gap.to];
+        let is_judged = self.state.has(flag::SCORED)
+            && length_m < scene.settings.speed_mps_max * gap.span_s
+            && !way.into_iter().any(|at| model.has_given_up(at));
         let drive_s = if is_judged { self.usual_drive_s(gap) } else { None };
         let is_long_for =
             |drive_s: f64| gap.span_s > f64::from(DRIVER_FACTOR) * drive_s + f64::from(2 * PAUSE_S);

@@ -162,6 +162,9 @@ impl Model {
         self.prefetch_cells(&Vec::from_iter(by_tile().map(|keys| cell(keys[0]))));
         let mut in_tile = Vec::<Visit>::with_capacity(16);
         for keys in by_tile() {
+            if !self.districts.admit(cell(keys[0]).tile, ends.is_guarded()) {
+                continue;
+            }
             for (_, visit) in keys.iter().map(|key| visits[*key as usize & 0xff_ffff]) {
                 match in_tile.last_mut().filter(|first| first.slot == visit.slot) {
                     // A winding road comes through a cell more than once.

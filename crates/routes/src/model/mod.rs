@@ -10,6 +10,7 @@
 
 mod calls;
 mod cell;
+mod districts;
 mod grid;
 mod learn;
 mod pair;
@@ -27,6 +28,7 @@ use smallvec::SmallVec;
 pub(crate) use self::calls::{Call, Stop};
 pub(crate) use self::cell::{FLOW_BITS, Flow, Posting, Usual, kind};
 use self::cell::{Road, slot};
+pub(crate) use self::districts::{District, Districts};
 pub(crate) use self::grid::{CELL_M, heading, headings, opposite};
 use self::grid::{Cell, Site, TileId, across, patch};
 pub(crate) use self::learn::{STRETCH_M, YARD_M};
@@ -41,7 +43,7 @@ pub(crate) const HABIT_TRIPS: u8 = 3;
 const DAY_MS: Millis = 86_400_000;
 /// Each flow's counts are halved on one day in so many.
 const HALF_LIFE_DAYS: i64 = 28;
-/// A full model looks for rare postings in one part in so many of its flows at a time.
+/// Until release 0.6.1, a full model looked for rare postings in one part in so many of its flows at a time.
 const EVICTION_PARTS: u32 = 8;
 
 /// How many of the flows that did one thing in one cell a look reads. A trunk road has one for
@@ -61,6 +63,9 @@ pub struct Model {
     /// The day to which the counts have aged, once any trip has been learned.
     day: Option<i64>,
     evictions: u32,
+    /// [`Knowledge::save_head`](crate::Knowledge::save_head) adds them.
+    #[serde(skip)]
+    pub(crate) districts: Districts,
     /// The places of an earlier release's model, for the trips that were under way at the upgrade.
     pub(crate) former_places: Arc<BTreeMap<u32, Point>>,
 }
@@ -206,6 +211,8 @@ impl Model {
             !is_replaced
         });
         self.add_part(part);
+        // Until the last share, copies may differ in what they have given up, and must still learn alike.
+        self.districts.reopen();
         self.day = day;
     }
 
@@ -362,15 +369,17 @@ impl Model {
     }
 
     /// Whether any trip has driven within 30 to 90 m of a point, with one of some headings or against it.
+    /// Where it has given up, any may have.
     pub(crate) fn is_street(&self, point: Point, headings: u8) -> bool {
         let headings = headings | opposite(headings);
         let site = Site::of(point);
-        NEARBY.into_iter().any(|by| {
+        let is_driven = |by| {
             let (cell, within) = site.beside(by);
             let Some(tile) = self.tiles.get(cell.tile) else { return false };
             let mut roads = kinds_in(headings).filter_map(|it| tile.road(slot(cell.index, it)));
             roads.any(|road| road.patches & patch(within) != 0)
-        })
+        };
+        NEARBY.into_iter().any(is_driven) || self.has_given_up(point)
     }
 
     /// Loads the tiles round some points. One at a time, each would be a wait for the table and another
@@ -410,14 +419,15 @@ impl Model {
                 let lives = |day: i64| (day + i64::from(posting.flow())).div_euclid(HALF_LIFE_DAYS);
                 posting.trips() >> (lives(day) - lives(before)).min(7)
             });
+            self.districts.end_day();
             if day - before > 1 || day % 7 == 0 {
                 self.former_places = Arc::default();
             }
         }
     }
 
-    /// If it is too large, forgets what the fewest trips did, until an eighth of the room is free.
-    pub(crate) fn fit(&mut self, bytes_max: usize) {
+    /// [`Self::fit`] until release 0.6.1: it forgets what the fewest trips did, everywhere.
+    pub(crate) fn thin_out(&mut self, bytes_max: usize) {
         if self.bytes <= bytes_max {
             return;
         }

@@ -60,17 +60,14 @@ fn a_model_that_is_given_less_room_keeps_its_busy_roads() {
 }
 
 #[test]
-fn a_full_model_stays_in_its_bound_as_it_learns_and_forgets_rare_roads_first() {
+fn a_full_model_stays_in_its_bound_as_it_learns_and_keeps_a_busy_district_whole() {
     let mut world = World::with_history();
     world.send("stray", Drive::new().via(&[[-4e3, 0.0]]));
     world.events();
     world.now_s += 3_600.0;
     let settings = Settings { route_memory_mib: 1, ..Settings::default() };
     let mut knowledge = world.scorer.knowledge.clone().with_settings(settings);
-    let (stray_road, first_rare_trip) = (world.point([-2e3, 0.0]), Point::default());
-    let knows = |knowledge: &Knowledge| {
-        [stray_road, first_rare_trip].map(|at| !knowledge.model().normal_paths(at).is_empty())
-    };
+    let knows = |knowledge: &Knowledge, at| !knowledge.model().normal_paths(at).is_empty();
     let mut most_bytes = 0;
     for number in 0..4_000 {
         let mut lesson = Lesson::default();
@@ -78,9 +75,12 @@ fn a_full_model_stays_in_its_bound_as_it_learns_and_forgets_rare_roads_first() {
         knowledge.learn(world.now(), &lesson);
         world.now_s += 10.0;
         most_bytes = most_bytes.max(knowledge.model().bytes());
-        assert!(number > 0 || knows(&knowledge) == [true; 2]);
+        assert!(number > 0 || knows(&knowledge, Point::default()));
     }
-    assert_eq!(knows(&knowledge), [false; 2]);
+    assert!(knows(&knowledge, world.point([-2e3, 0.0])));
+    let start_of =
+        |number| Point { lat_e7: number / 40 * 2_000_000, lon_e7: number % 40 * 200_000 };
+    assert!((0..4_000).filter(|&number| knows(&knowledge, start_of(number))).count() < 1_000);
     assert!((700 << 10..=768 << 10).contains(&most_bytes), "{most_bytes} bytes");
 
     let (mut copy, parts) = Knowledge::load_head(&knowledge.save_head()).unwrap();

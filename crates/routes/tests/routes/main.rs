@@ -4,6 +4,7 @@ mod bounds;
 mod conversion;
 mod crowds;
 mod dirty;
+mod full;
 mod guarded;
 mod learning;
 mod moves;
