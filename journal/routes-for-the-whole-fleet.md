@@ -80,11 +80,30 @@ Who is guarded follows from records that only the coordinator reads, at no fixed
 It is a lease of 24 hours and not a pair of on and off, so a new coordinator needs no memory of what the last one said. A fleet of under 98,000 is told nothing: all its trips teach, and its exports stay as they were.
 A guarded journey comes first in a lesson's order, so the cut keeps it. A full model forgets a guarded vehicle's rare roads as it does any.
 
+## Forgetting by area
+
+A full model forgot the rare roads everywhere, and so [raised false alerts](bugs/N720-full-route-model-raises-false-alerts.md). Now it gives up whole districts.
+`evaluate generated`, 25,000 vehicles of `continent` traffic in 137 km (2M at an eightieth), seed 31, 2% of trips odd, trips from 90 to 180 minutes, one run each:
+
+| bound, scaled up | forgets | scorable at 180 min | odd trips found | usual trips flagged | alerts that are true |
+|---|---|---|---|---|---|
+| 5 GiB | nothing | 99.6% | 94% | 0.43% | 76% |
+| 1 GiB | rare roads | 98% | 91% | 0.63% | 68% |
+| 1 GiB | **districts** | 81% | 88% | 0.43% | 75% |
+| 320 MiB | rare roads | 58% | 55% | 13.8% | 5% |
+| 320 MiB | **districts** | 19% | 32% | 0.14% | 78% |
+
+The price is coverage: a model that is far too small finds fewer odd trips. Before, it found them among twenty times as many false alerts.
+
+- **The order is by trips for each byte, and not by a hash.** A fixed order would drop a small fleet's only depot as readily as a field.
+- **Dropping the tiles is not enough.** A usual road that leads into a dropped district would be a detour at its edge, for every trip. So the model remembers what it gave up, and a verdict there is empty.
+  For the same reason a district that is learned again stays unjudged for its first days. Days count only if the model learned on them, so an idle cluster does not end that time.
+- **Trips from a district that was given up are still recorded,** so that the kept districts know all who drive in them.
+- A lesson names its rules, and those of 0.6.1 still thin the model out, since copies replay them from different checkpoints. The first new lesson changes that.
+
 ## The next step
 
-1. **Forget by area.** A full model should give up whole districts, in a fixed order, and keep the rest whole. Today the turns of six hours fill it in any large fleet, and then it is [wrong more often](bugs/N720-full-route-model-raises-false-alerts.md).
-   That is a new `Rules`, since `fit` is part of learning a lesson.
-2. **Models by origin.** Deal squares of about 47 km to *route shards*, by load and not by a hash. Each has its own log, its model and the states of the trips that began in its squares. A look reads only its origin's model, so no tile is ever fetched.
+**Models by origin.** Deal squares of about 47 km to *route shards*, by load and not by a hash. Each has its own log, its model and the states of the trips that began in its squares. A look reads only its origin's model, so no tile is ever fetched.
    The table shows that this loses almost nothing. It needs one more exchange before the close: a source sends each travelling vehicle's sighting, and its latest fixes, to the owner of its origin.
    Parked vehicles can stay with their shards, and hand a trip over when it starts. Road conditions are small and can stay shared. A model of 0.6.1 has no origins but those of its `START` postings, whose flows can deal it.
    Since the squares decide the events, the reference must know them: deal fixed squares, give each its own model, and move whole squares.
