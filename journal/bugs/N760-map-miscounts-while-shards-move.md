@@ -1,6 +1,6 @@
 # N760: the live map misses or doubles vehicles while shards split or merge
 
-State: open. No fix has been tried.
+State: fixed, with [partial reads](../partial-reads.md).
 
 **Found by** an independent tester (a model). Release 0.6.1 has it too.
 
@@ -12,4 +12,4 @@ Exports, tracks, verdicts and `verify` were right in the runs under load.
 **Cause,** by reading. `node/src/read/sight.rs` adds up each shard's snapshot, which may be 5 s old and does not say which ranges the shard held.
 If a range has moved between two shards' snapshots, its vehicles are in both or in neither. `dispatch/src/console/map.rs` then keeps that answer until the next slice.
 
-**A likely fix.** Have each snapshot name its ranges, and take it again when they do not match the map of shards that the caller used.
+**Fix.** Each snapshot names its ranges, and is taken again when the shard has others. The caller asks again until the answers cover each range once.

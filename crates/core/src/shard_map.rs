@@ -48,6 +48,8 @@ pub struct HashRange {
 }
 
 impl HashRange {
+    const ALL: Self = Self { first: 0, last: u64::MAX };
+
     /// One of so many equal ranges.
     pub fn equal(index: usize, ranges: usize) -> Self {
         let start = |index: usize| ((index as u128) << 64).div_ceil(ranges as u128);
@@ -91,6 +93,20 @@ impl RangeSet {
 
     pub fn covers(&self, range: HashRange) -> bool {
         self.0.iter().any(|own| own.has(range.first) && own.has(range.last))
+    }
+
+    /// How many hashes it has.
+    pub fn width(&self) -> u128 {
+        self.0.iter().map(HashRange::width).sum()
+    }
+
+    /// Of all hashes, and so of any large fleet.
+    pub fn share(&self) -> f64 {
+        self.width() as f64 / HashRange::ALL.width() as f64
+    }
+
+    pub fn is_everything(&self) -> bool {
+        self.covers(HashRange::ALL)
     }
 
     pub fn insert(&mut self, range: HashRange) {
@@ -307,6 +323,12 @@ impl ShardMaps {
     /// The past moves whose donors may have saved a fix of the range after a slice's close.
     pub fn moves_after(&self, closed: Slice) -> impl Iterator<Item = &Move> {
         self.past.iter().filter(move |(_, before)| *before > closed).map(|(it, _)| it)
+    }
+
+    /// Every range that a shard has held, or is about to.
+    pub fn ranges_ever(&self, shard: usize) -> impl Iterator<Item = HashRange> {
+        let founding = (shard < self.founders).then(|| HashRange::equal(shard, self.founders));
+        self.moves().filter(move |it| it.to == shard).map(|it| it.range).chain(founding)
     }
 
     /// Every shard that has held a vehicle, or is about to.

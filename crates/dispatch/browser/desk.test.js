@@ -14,7 +14,7 @@ after(async () => {
 });
 const { browser, page, faults } = await openBrowser();
 const flags = "--clock-speed 16 --duration-ms 20000 --lateness-ms 120000";
-await cluster.up(...`--nodes 1 --port ${PORT + 45} ${flags}`.split(" "));
+await cluster.up(...`--nodes 1 --port ${PORT + 38} ${flags}`.split(" "));
 const { url } = cluster.nodes[0];
 const fleet = new Fleet(cluster);
 const { click } = handsOn(page);

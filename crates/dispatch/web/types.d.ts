@@ -182,6 +182,7 @@ interface Traffic {
   total: number;
   dots: number[];
   named: [vehicle: string, time_ms: number][];
+  missing_share: number;
   marks: Mark[];
 }
 

@@ -10,6 +10,12 @@ export const number = (value) => whole.format(value);
 /** @param {number} count @param {string} noun */
 export const plural = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
 
+/** What a read has left out, if anything. @param {number} share */
+export const missing = (share) =>
+  share > 0
+    ? `${Math.max(1, Math.round(share * 100))}% of the fleet is missing here, since some machines are down.`
+    : "";
+
 /** A time in the browser's zone, with its day unless that is today. @param {string | number} time */
 export function clock(time) {
   const date = new Date(time);

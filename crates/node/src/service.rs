@@ -11,8 +11,8 @@ use convoy_core::{
 use convoy_history::Kind;
 use convoy_service::{
     Append, Area, Charter, ClusterStatus, Descent, Epoch, FeedPage, Health, Ingested, LedgerPage,
-    LedgerQuery, Order, Phrase, Record, RecordChange, Report, Result, RouteInputsPage, Service,
-    Sighting, Source, Ticket,
+    LedgerQuery, Order, Partial, Phrase, Record, RecordChange, Report, Result, RouteInputsPage,
+    Service, Sighting, Source, Ticket,
 };
 use futures::stream::BoxStream;
 
@@ -199,14 +199,14 @@ impl Service for Node {
         Ok(read::last_saved::gather(&self.reads).await?)
     }
 
-    async fn sight(&self, area: Area, limit: usize, prefix: &str) -> Result<Sighting> {
+    async fn sight(&self, area: Area, limit: usize, prefix: &str) -> Result<Partial<Sighting>> {
         Ok(read::sight::gather(&self.reads, area, limit, prefix).await?)
     }
 
     async fn nearby(
         &self,
         question: convoy_core::nearby::Nearby,
-    ) -> Result<convoy_core::nearby::Contacts> {
+    ) -> Result<Partial<convoy_core::nearby::Contacts>> {
         Ok(read::nearby::gather(&self.reads, question).await?)
     }
 
@@ -237,7 +237,7 @@ impl Service for Node {
         Ok(read::evidence::gather(&self.reads, ask).await?)
     }
 
-    async fn vehicles_named(&self, phrase: Phrase, prefix: &str) -> Result<Sighting> {
+    async fn vehicles_named(&self, phrase: Phrase, prefix: &str) -> Result<Partial<Sighting>> {
         Ok(read::find::gather(&self.reads, phrase, prefix).await?)
     }
 

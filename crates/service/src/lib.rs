@@ -137,6 +137,14 @@ pub struct Sighting {
     pub total: u64,
 }
 
+/// What a read has found on the shards that have a leader.
+#[derive(Clone, Debug, Default)]
+pub struct Partial<T> {
+    pub found: T,
+    /// The share of the fleet that is on the others, from 0 to 1.
+    pub missing_share: f64,
+}
+
 /// An operator's order.
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -377,13 +385,13 @@ pub trait Service: Send + Sync + 'static {
     }
 
     /// At most `limit` of the vehicles last seen in an area, of those whose IDs begin with `prefix`.
-    async fn sight(&self, area: Area, limit: usize, prefix: &str) -> Result<Sighting>;
+    async fn sight(&self, area: Area, limit: usize, prefix: &str) -> Result<Partial<Sighting>>;
 
     /// Who came near a vehicle or a place, by the timely and the kept fixes.
     async fn nearby(
         &self,
         _: convoy_core::nearby::Nearby,
-    ) -> Result<convoy_core::nearby::Contacts> {
+    ) -> Result<Partial<convoy_core::nearby::Contacts>> {
         Err(ServiceError::Rejected("this service cannot search by place".into()))
     }
 
@@ -422,7 +430,7 @@ pub trait Service: Send + Sync + 'static {
     async fn evidence(&self, ask: Ask) -> Result<Evidence>;
 
     /// Some of the vehicles seen lately whose IDs hold a phrase after `prefix`, the shortest first.
-    async fn vehicles_named(&self, phrase: Phrase, prefix: &str) -> Result<Sighting>;
+    async fn vehicles_named(&self, phrase: Phrase, prefix: &str) -> Result<Partial<Sighting>>;
 
     /// Makes the changes and appends the entries, durably, or does neither. A version or a number
     /// that does not match is `Rejected`.

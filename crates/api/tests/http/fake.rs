@@ -401,7 +401,7 @@ impl Service for Fake {
         Ok(vehicles.into_iter().filter_map(track).collect())
     }
 
-    async fn sight(&self, _: Area, _: usize, _: &str) -> Result<Sighting> {
+    async fn sight(&self, _: Area, _: usize, _: &str) -> Result<Partial<Sighting>> {
         Err(ServiceError::Unavailable("this cluster shows no positions".into()))
     }
 
@@ -453,8 +453,8 @@ impl Service for Fake {
         Ok(recording.answer(&Settings::default(), &ask))
     }
 
-    async fn vehicles_named(&self, _: Phrase, _: &str) -> Result<Sighting> {
-        Ok(Sighting::default())
+    async fn vehicles_named(&self, _: Phrase, _: &str) -> Result<Partial<Sighting>> {
+        Ok(Partial::default())
     }
 
     async fn append(&self, changes: Vec<RecordChange>, append: Append) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use convoy_client::{ConnectArgs, Method};
 use convoy_core::Millis;
 use convoy_core::time::rfc3339;
@@ -41,6 +41,7 @@ struct Found {
     contacts: Vec<Box<RawValue>>,
     total: usize,
     from: String,
+    missing_share: f64,
 }
 
 #[tokio::main]
@@ -54,9 +55,14 @@ pub async fn run(args: Args) -> Result<()> {
     let client = args.connect.connect()?;
     // A slow GET would be made again at every node.
     let answer = client.request_bytes(Method::POST, "/v1/nearby", |it| it.query(&query)).await?;
-    let Found { contacts, total, from } = serde_json::from_slice(&answer)?;
+    let Found { contacts, total, from, missing_share } = serde_json::from_slice(&answer)?;
     let mut out = std::io::stdout().lock();
     contacts.iter().try_for_each(|it| writeln!(out, "{it}"))?;
     eprintln!("{} of {total} contacts from {from} on", contacts.len());
+    ensure!(
+        missing_share == 0.0,
+        "{:.0}% of the fleet was not searched, since its shards have no leader. See `convoy status`",
+        (missing_share * 100.0).max(1.0)
+    );
     Ok(())
 }

@@ -9,7 +9,7 @@ use axum::Json;
 use axum::response::{IntoResponse, Response};
 use convoy_api::{Allowed, ApiError, List, Params, Tenant, scope};
 use convoy_core::{Millis, Point, Slice, Vehicle};
-use convoy_service::{Area, Service, Sighting};
+use convoy_service::{Area, Partial, Service, Sighting};
 use serde::{Deserialize, Serialize};
 
 use crate::board::Board;
@@ -32,32 +32,36 @@ const MARKS_MAX: usize = 600;
 /// A dot's place is in this many parts of the view's width and height.
 const GRID: f64 = 4096.0;
 
+type Sample = Arc<Partial<Sighting>>;
+
+/// A sample is renewed after each slice, and by the clock while slices are stalled.
+struct Kept {
+    sample: Sample,
+    published: Slice,
+    until_ms: Millis,
+}
+
 #[derive(Default)]
-pub struct Overview(tokio::sync::Mutex<Option<(Slice, Arc<Sighting>)>>);
+pub struct Overview(tokio::sync::Mutex<Option<Kept>>);
 
 impl Overview {
-    async fn get(
-        &self,
-        service: &dyn Service,
-        slice: Slice,
-    ) -> convoy_service::Result<Arc<Sighting>> {
+    async fn get(&self, service: &dyn Service, published: Slice) -> convoy_service::Result<Sample> {
         let mut kept = self.0.lock().await;
-        if let Some((_, sample)) = kept.as_ref().filter(|(taken, _)| *taken >= slice) {
-            return Ok(sample.clone());
+        let is_fresh = |it: &&Kept| it.published >= published && service.now_ms() < it.until_ms;
+        if let Some(it) = kept.as_ref().filter(is_fresh) {
+            return Ok(it.sample.clone());
         }
-        let sample = service.sight(WORLD, OVERVIEW_VEHICLES, "").await?;
-        Ok(kept.insert((slice, Arc::new(sample))).1.clone())
+        let sample = Arc::new(service.sight(WORLD, OVERVIEW_VEHICLES, "").await?);
+        let until_ms = service.now_ms() + service.charter()?.settings.slice_ms;
+        Ok(kept.insert(Kept { sample, published, until_ms }).sample.clone())
     }
 }
 
 /// A tenant's vehicles, or a sample if it has very many.
-pub async fn tenants_fleet(
-    service: &dyn Service,
-    tenant: &Tenant,
-) -> convoy_service::Result<Sighting> {
-    let Sighting { vehicles, total } =
-        service.sight(WORLD, OVERVIEW_VEHICLES, &tenant.prefix()).await?;
-    Ok(Sighting { vehicles: tenant.rows(vehicles), total })
+async fn tenants_fleet(service: &dyn Service, tenant: &Tenant) -> convoy_service::Result<Sample> {
+    let mut fleet = service.sight(WORLD, OVERVIEW_VEHICLES, &tenant.prefix()).await?;
+    fleet.found.vehicles = tenant.rows(fleet.found.vehicles);
+    Ok(Arc::new(fleet))
 }
 
 #[derive(Deserialize)]
@@ -130,18 +134,22 @@ struct Traffic {
     dots: Vec<u16>,
     /// If they are few: each dot's vehicle, and when it reported.
     named: Vec<(Vehicle, Millis)>,
+    /// The share of the fleet that is left out, since its shards have no leader.
+    missing_share: f64,
 }
 
 impl Traffic {
-    fn of(sample: &Sighting, view: View) -> Self {
+    fn of(partial: &Partial<Sighting>, view: View) -> Self {
+        let (sample, missing_share) = (&partial.found, partial.missing_share);
         let placed = sample.vehicles.iter().filter_map(|it| Some((it, view.place(it.1.point)?)));
         let placed: Vec<_> = placed.collect();
         let total = sample.total * placed.len() as u64 / sample.vehicles.len().max(1) as u64;
         let named = placed.iter().filter(|_| placed.len() <= NAMED_MAX);
         let named = named.map(|((vehicle, fix), _)| (vehicle.clone(), fix.time_ms)).collect();
         // Vehicles come by shard, which is by hash, so the first ones are an even sample too.
-        let dots = placed.iter().take(DOTS_MAX).flat_map(|(_, shares)| *shares);
-        Self { view, total, dots: dots.map(|share| (share * GRID).round() as u16).collect(), named }
+        let shares = placed.iter().take(DOTS_MAX).flat_map(|(_, shares)| *shares);
+        let dots = shares.map(|share| (share * GRID).round() as u16).collect();
+        Self { view, total, dots, named, missing_share }
     }
 }
 
@@ -163,11 +171,12 @@ pub async fn get(
     let published = dispatch.board.read(|board| board.published).await?;
     let viewer = dispatch.viewer(caller.tenant).await?;
     let overview = match &viewer {
-        Some(viewer) => Arc::new(tenants_fleet(service, &viewer.tenant).await?),
+        Some(viewer) => tenants_fleet(service, &viewer.tenant).await?,
         None => dispatch.overview.get(service, published).await?,
     };
-    let is_sample = viewer.is_none() && overview.total > overview.vehicles.len() as u64;
-    let cut = move || Traffic::of(&overview, asked.unwrap_or_else(|| View::around(&overview)));
+    let is_sample = viewer.is_none() && overview.found.total > overview.found.vehicles.len() as u64;
+    let cut =
+        move || Traffic::of(&overview, asked.unwrap_or_else(|| View::around(&overview.found)));
     let mut traffic = dispatch.lane.run(cut).await;
     let view = traffic.view;
     if is_sample && traffic.dots.len() / 2 < DOTS_MIN {

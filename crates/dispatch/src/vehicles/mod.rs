@@ -9,7 +9,7 @@ use axum::Json;
 use axum::response::{IntoResponse, Response};
 use convoy_api::{Allowed, ApiError, Params, Time, scope};
 use convoy_core::{Fix, Millis, VEHICLE_BYTES_MAX, Vehicle, check_vehicle};
-use convoy_service::Phrase;
+use convoy_service::{Partial, Phrase};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -57,6 +57,8 @@ pub struct VehiclesFound {
     /// Up to 24, the shortest IDs first.
     vehicles: Vec<VehicleFound>,
     total: u64,
+    /// The share of the fleet that was not searched, from 0 to 1, since its shards have no leader.
+    missing_share: f64,
 }
 
 /// Find the vehicles that are reporting, by part of their ID
@@ -70,13 +72,14 @@ pub async fn search(
     check_length("search", &search, VEHICLE_BYTES_MAX)?;
     let (service, phrase) = (&*dispatch.service, Phrase::new(&search));
     let prefix = caller.tenant.as_ref().map(|it| it.prefix()).unwrap_or_default();
-    let mut found = dispatch.history.in_turn(service.vehicles_named(phrase, &prefix)).await?;
+    let Partial { mut found, missing_share } =
+        dispatch.history.in_turn(service.vehicles_named(phrase, &prefix)).await?;
     if let Some(tenant) = &caller.tenant {
         found.vehicles = tenant.rows(found.vehicles);
     }
     let vehicles = found.vehicles.into_iter();
     let vehicles = vehicles.map(|(vehicle, fix)| VehicleFound { vehicle, last_fix: fix.into() });
-    Ok(Json(VehiclesFound { vehicles: vehicles.collect(), total: found.total }))
+    Ok(Json(VehiclesFound { vehicles: vehicles.collect(), total: found.total, missing_share }))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -8,7 +8,7 @@ use convoy_api::{Allowed, ApiError, Change, ErrorBody, Params, Time, scope};
 use convoy_core::nearby::{Centre, Contact, Nearby, thin};
 use convoy_core::time::rfc3339;
 use convoy_core::{Fix, Millis, Point, Vehicle};
-use convoy_service::{Service, ServiceError};
+use convoy_service::{Partial, Service, ServiceError};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -59,6 +59,8 @@ pub struct ContactsFound {
     total: usize,
     /// Where the search began. It is later than asked if retention has deleted the time before.
     from: String,
+    /// The share of the fleet that was not searched in full, from 0 to 1, since its shards have no leader.
+    missing_share: f64,
 }
 
 fn shown((vehicle, contact): (Vehicle, Contact)) -> ContactFound {
@@ -155,11 +157,12 @@ pub async fn get(
 
     let question =
         Nearby { centre, radius_m: radius_m.into(), times_ms: from_ms..until_ms, gap_ms_max };
-    let mut found = Vec::from_iter(service.nearby(question).await?);
+    let Partial { found: all, missing_share } = service.nearby(question).await?;
+    let mut found = Vec::from_iter(all);
     found.sort_by_key(|it| (Reverse(it.1.together_ms), it.1.nearest_m as u32));
     let (total, contacts) =
         (found.len(), found.into_iter().take(CONTACTS_MAX).map(shown).collect());
-    Ok(Json(ContactsFound { contacts, total, from: rfc3339(from_ms) }))
+    Ok(Json(ContactsFound { contacts, total, from: rfc3339(from_ms), missing_share }))
 }
 
 /// The same, for clients that would repeat a slow `GET`

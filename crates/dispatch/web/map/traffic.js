@@ -3,7 +3,7 @@
 import { Refusal, get, incidentLink } from "../api.js";
 import { button, h } from "../dom.js";
 import { clusterNow, on, watch } from "../live.js";
-import { number, plural, sort, span } from "../words.js";
+import { missing, number, plural, sort, span } from "../words.js";
 import { MapView, project } from "./canvas.js";
 import { colour, disc, drawZones, label, mark } from "./layers.js";
 
@@ -14,12 +14,20 @@ const MARKS_MAX = 600;
 const LABELS_MAX = 60;
 /** Standing groups are drawn once a pixel covers less than this. */
 const STANDING_M_MAX = 40;
+/** A healthy board is at most two slices behind the one that closes next. */
+const STALLED_SLICES = 3;
 
 /** @type {{centre: Pair, scale: number} | null} Where the map was, so that every page finds it there. */
 let lastView = null;
 
 /** @param {Section} section */
 const isLoud = (section) => section === "attention" || section === "acknowledged";
+
+/** Changes with each slice, and by the clock while slices are stalled. @param {Pulse} pulse */
+function edition({ located, now_ms, charter: { settings } }) {
+  const closing = Math.floor((now_ms - settings.lateness_ms) / settings.slice_ms);
+  return Math.max(located, closing - STALLED_SLICES);
+}
 
 export class TrafficMap extends MapView {
   /** @type {Traffic | null} */
@@ -29,6 +37,7 @@ export class TrafficMap extends MapView {
   /** The ID of the incident to point out. */
   highlight = "";
   caption = h("span");
+  #warning = h("p", { className: "map-warning", role: "status", hidden: true });
 
   /** @param {AbortSignal} signal @param {() => import("../api.js").Query} [filter] */
   constructor(signal, filter = () => ({})) {
@@ -43,7 +52,7 @@ export class TrafficMap extends MapView {
     this.refresh = watch(
       signal,
       // A hidden tab costs the cluster nothing.
-      (pulse) => document.hidden || pulse.located,
+      (pulse) => document.hidden || edition(pulse),
       async () => {
         if (!document.hidden) await this.#load(filter());
       },
@@ -57,6 +66,7 @@ export class TrafficMap extends MapView {
       this.refresh();
     };
     this.tools.append(Object.assign(button("All", showAll), { title: "Show the whole fleet" }));
+    this.element.append(this.#warning);
     on("rules", signal, () => this.redraw());
   }
 
@@ -95,6 +105,8 @@ export class TrafficMap extends MapView {
     if (traffic.marks.filter(([, section]) => isLoud(section)).length >= MARKS_MAX) {
       this.caption.append(`. Only the first ${MARKS_MAX} alerts are marked`);
     }
+    this.#warning.textContent = missing(traffic.missing_share);
+    this.#warning.hidden = !traffic.missing_share;
     this.redraw();
   }
 

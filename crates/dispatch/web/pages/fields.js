@@ -2,7 +2,7 @@
 
 import { get, may, session, vehicleLink } from "../api.js";
 import { causeOf, fill, h, options } from "../dom.js";
-import { number } from "../words.js";
+import { missing, number } from "../words.js";
 
 const TYPING_MS = 250;
 const VEHICLES_SHOWN = 6;
@@ -68,15 +68,16 @@ export function vehicleLinks(input) {
   const element = h("div", { className: "row wrap found", hidden: true });
   const show = async () => {
     const search = input.value.trim();
-    /** @type {{vehicles: {vehicle: string}[], total: number, problem?: string}} */
-    let found = { vehicles: [], total: 0 };
+    /** @type {{vehicles: {vehicle: string}[], total: number, missing_share: number, problem?: string}} */
+    let found = { vehicles: [], total: 0, missing_share: 0 };
     if (search)
       found = await get("/v1/vehicles", { search }).catch((error) => ({
         ...found,
         problem: causeOf(error),
       }));
     if (search !== input.value.trim()) return;
-    const none = found.problem ? `Cannot search: ${found.problem}.` : "No such ID is reporting.";
+    const unfound = found.missing_share ? "No such ID was found." : "No such ID is reporting.";
+    const none = found.problem ? `Cannot search: ${found.problem}.` : unfound;
     const ids = found.vehicles.slice(0, VEHICLES_SHOWN).map(({ vehicle }) => vehicle);
     const link = (/** @type {string} */ id) => h("a", { href: vehicleLink(id) }, id);
     element.hidden = !search;
@@ -87,6 +88,7 @@ export function vehicleLinks(input) {
       found.total > ids.length &&
         h("span", "quiet", `and ${number(found.total - ids.length)} more`),
       !ids.includes(search) && [h("span", "quiet", "Look up"), link(search)],
+      found.missing_share > 0 && h("span", "problem", missing(found.missing_share)),
     );
   };
   afterTyping(input, show);

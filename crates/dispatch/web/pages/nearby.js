@@ -4,7 +4,7 @@ import { json, vehicleLink } from "../api.js";
 import { button, field, fill, form, h, refuse, table, tableRow } from "../dom.js";
 import { unproject } from "../map/canvas.js";
 import { colour, disc } from "../map/layers.js";
-import { clock, number, span } from "../words.js";
+import { clock, missing, number, span } from "../words.js";
 import { timeInput } from "./fields.js";
 
 const TIMEOUT_MS = 600_000;
@@ -61,8 +61,8 @@ export function nearbyPanel(vehicle, replay) {
       until,
       radius_m: radius.value,
     };
-    /** @type {{contacts: Contact[], total: number}} */
-    const { contacts, total } = await json("/v1/nearby", {
+    /** @type {{contacts: Contact[], total: number, missing_share: number}} */
+    const { contacts, total, missing_share } = await json("/v1/nearby", {
       query,
       timeoutMs: TIMEOUT_MS,
       isLogged: true,
@@ -71,9 +71,10 @@ export function nearbyPanel(vehicle, replay) {
     fill(
       results,
       h("p", "quiet", asked),
+      missing_share > 0 && h("p", "problem", missing(missing_share)),
       total
         ? table(["Vehicle", "For", "Nearest", ""], rows)
-        : h("p", "quiet", "Nobody came that near."),
+        : h("p", "quiet", `Nobody ${missing_share ? "of the rest " : ""}came that near.`),
       total > ROWS_MAX &&
         h("p", "quiet", `${number(total - ROWS_MAX)} more were near for less long.`),
     );

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use convoy_core::Fix;
-use convoy_service::{NAMED_MAX, Phrase, Sighting};
-use futures::future::try_join_all;
+use convoy_service::{NAMED_MAX, Partial, Phrase, Sighting};
 use serde::{Deserialize, Serialize};
 
 use super::ReadNode;
-use super::sight::Snapshot;
-use crate::base::replicas::require_current;
+use super::snapshot::{self, Seen};
 use crate::rpc::{Call, Result};
+use crate::shard::Snapshot;
 
 /// The shortest IDs, so that one which is the whole phrase comes first.
 fn keep_shortest(sighting: &mut Sighting) {
@@ -43,30 +42,22 @@ pub struct Find {
 
 impl Call for Find {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
-    type Reply = Sighting;
+    type Reply = Seen;
 
-    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Sighting> {
-        let copy = node.shards.copy(self.shard)?;
-        require_current(&copy.replica)?;
-        let snapshot = Snapshot::of(node, &copy).await;
-        Ok(node.env.background.run(move || named(&snapshot, &self.phrase, &self.prefix)).await)
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Seen> {
+        let Self { shard, phrase, prefix } = self;
+        snapshot::consult(node, shard, move |it| named(it, &phrase, &prefix)).await
     }
 }
 
-pub async fn gather(node: &ReadNode, phrase: Phrase, prefix: &str) -> Result<Sighting> {
-    node.known_charter()?;
-    let calls = (0..node.view()?.topology.shard_maps.holding()).map(async |shard| {
-        node.ask(
-            node.log_of(shard)?,
-            &Find { shard, phrase: phrase.clone(), prefix: prefix.into() },
-        )
-        .await
-    });
-    let mut all = Sighting::default();
-    for mut part in try_join_all(calls).await? {
-        all.total += part.total;
-        all.vehicles.append(&mut part.vehicles);
-        keep_shortest(&mut all);
+pub async fn gather(node: &ReadNode, phrase: Phrase, prefix: &str) -> Result<Partial<Sighting>> {
+    let call_for = |shard, _| Find { shard, phrase: phrase.clone(), prefix: prefix.into() };
+    let Partial { found: parts, missing_share } = snapshot::gather(node, call_for).await?;
+    let mut found = Sighting::default();
+    for mut part in parts {
+        found.total += part.total;
+        found.vehicles.append(&mut part.vehicles);
+        keep_shortest(&mut found);
     }
-    Ok(all)
+    Ok(Partial { found, missing_share })
 }

@@ -1,6 +1,7 @@
 //! Answers for readers. Each file holds one question: the call that a copy serves, and the code
 //! that puts it from any node. Long work runs on the background threads, so it never delays a close.
 
+mod absence;
 pub mod alarms;
 pub mod bell;
 pub mod destinations;
@@ -20,6 +21,7 @@ pub mod recall_sleepers;
 pub mod screen;
 pub mod sifter;
 pub mod sight;
+mod snapshot;
 pub mod status;
 pub mod tracks;
 mod young;
@@ -52,6 +54,7 @@ crate::rpc::calls! {
     147 => status::ReadStatus,
     148 => published::ReadPublished,
     149 => find::Find,
+    151 => absence::IsThere,
     169 => paths::ReadPaths,
     150 => evidence::ReadEvidence,
     160 => nearby::SearchNearby,

@@ -10,16 +10,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::evidence::Tracks;
 use convoy_core::nearby::{Centre, Contacts, Nearby, Search};
-use convoy_core::{Fix, Millis, Vehicle};
+use convoy_core::{Fix, Millis, RangeSet, Vehicle};
 use convoy_formats::archive::{decode_block, split};
 use convoy_history::{Filter, Kind, LATE_AGE_MS_MAX, Segment, encode_late};
-use convoy_service::ServiceError;
+use convoy_service::{Partial, ServiceError};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::ReadNode;
+use super::absence::unless_absent;
 use super::export::{Query, Source};
 use crate::history::read::Reader;
 use crate::history::read::hold;
@@ -28,6 +29,8 @@ use crate::rpc::{Call, Result, unavailable};
 use crate::shard::State;
 
 const PATIENCE: Duration = Duration::from_secs(900);
+/// A shard that has had no leader for so long is left out. That outlasts a failover.
+const ABSENCE: Duration = Duration::from_millis(1_500);
 /// The most fixes that one search keeps in all shards, unless they are very many.
 const KEPT_MAX: usize = 16_000_000;
 const KEPT_A_SHARD: [usize; 2] = [100_000, 2_000_000];
@@ -279,9 +282,10 @@ fn rounds(vehicles: BTreeMap<Vehicle, (Vec<usize>, usize)>, fixes_max: usize) ->
     rounds.into_values().collect()
 }
 
-pub async fn gather(node: &ReadNode, question: Nearby) -> Result<Contacts> {
+pub async fn gather(node: &ReadNode, question: Nearby) -> Result<Partial<Contacts>> {
     node.known_charter()?;
-    let shards = node.view()?.topology.shard_maps.extent();
+    let maps = node.view()?.topology.shard_maps.clone();
+    let shards = maps.extent();
     let kept_max = (KEPT_MAX / shards).clamp(KEPT_A_SHARD[0], KEPT_A_SHARD[1]);
     let at_once = match &question.centre {
         Centre::Place(_) => shards,
@@ -289,12 +293,17 @@ pub async fn gather(node: &ReadNode, question: Nearby) -> Result<Contacts> {
     };
     let ask = async |shard, only| {
         let call = SearchNearby { shard, question: question.clone(), kept_max, only };
-        let found = node.call_group(node.log_of(shard)?, &call, Bytes::new(), PATIENCE).await?;
-        Result::Ok((shard, found))
+        let search = node.call_group(node.log_of(shard)?, &call, Bytes::new(), PATIENCE);
+        Result::Ok((shard, unless_absent(node, shard, ABSENCE, search).await?))
     };
+    let mut absent = BTreeSet::new();
     let (mut all, mut homes) = (Contacts::new(), BTreeMap::<_, (Vec<_>, usize)>::new());
     let mut answers = stream::iter(0..shards).map(|it| ask(it, None)).buffered(at_once);
-    while let Some((shard, found)) = answers.try_next().await? {
+    while let Some((shard, answer)) = answers.try_next().await? {
+        let Some(found) = answer else {
+            absent.insert(shard);
+            continue;
+        };
         all.extend(found.contacts);
         for (vehicle, count) in found.near {
             let (shards, fixes) = homes.entry(vehicle).or_default();
@@ -309,12 +318,17 @@ pub async fn gather(node: &ReadNode, question: Nearby) -> Result<Contacts> {
     for round in rounds(homes, kept_max / 4) {
         let parts = stream::iter(round).map(|(shard, only)| ask(shard, Some(only)));
         let parts: Vec<_> = parts.buffered(at_once).try_collect().await?;
+        absent.extend(parts.iter().filter(|(_, answer)| answer.is_none()).map(|(shard, _)| shard));
         let (timely, late): (Vec<_>, Vec<_>) =
-            parts.into_iter().map(|it| it.1.fixes.into()).unzip();
+            parts.into_iter().filter_map(|(_, answer)| Some(answer?.fixes.into())).unzip();
         let kept = node.env.background.run(|| joined(timely.into_iter().chain(late))).await;
         all.extend(contacts(node, &search, kept).await);
     }
-    Ok(all)
+    if absent.len() == shards {
+        return Err(unavailable("no shard has a leader"));
+    }
+    let missing = RangeSet::from_iter(absent.into_iter().flat_map(|shard| maps.ranges_ever(shard)));
+    Ok(Partial { found: all, missing_share: missing.share() })
 }
 
 #[cfg(test)]

@@ -18,6 +18,7 @@ mod lost_logs;
 mod moves;
 mod orders;
 mod pair;
+mod partial_reads;
 mod recall;
 mod repeats;
 mod rest;

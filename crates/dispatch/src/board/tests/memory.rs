@@ -346,7 +346,7 @@ impl Service for Memory {
         lacking()
     }
 
-    async fn sight(&self, _: Area, _: usize, _: &str) -> Result<Sighting> {
+    async fn sight(&self, _: Area, _: usize, _: &str) -> Result<Partial<Sighting>> {
         lacking()
     }
 
@@ -366,7 +366,7 @@ impl Service for Memory {
         Ok(recording.answer(&settings, &ask))
     }
 
-    async fn vehicles_named(&self, _: Phrase, _: &str) -> Result<Sighting> {
+    async fn vehicles_named(&self, _: Phrase, _: &str) -> Result<Partial<Sighting>> {
         lacking()
     }
 

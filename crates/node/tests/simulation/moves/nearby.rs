@@ -37,7 +37,7 @@ fn a_contact_is_whole_across_a_move_and_between_late_and_timely_fixes() {
 
         let (centre, owed_ms) = (Centre::Place(place), (times_ms.end - times_ms.start) / 2);
         let question = Nearby { centre, radius_m: 50.0, times_ms, gap_ms_max: 600_000 };
-        let found = node.nearby(question).await.unwrap();
+        let found = node.nearby(question).await.unwrap().found;
         assert_eq!(found.len(), 18);
         assert!(found.values().all(|it| (it.together_ms - owed_ms).abs() <= 3_000), "{found:?}");
     });
@@ -61,7 +61,7 @@ fn a_long_track_is_on_its_way_to_few_shards_at_a_time() {
                 sent() - before
             }
         );
-        assert!(found.unwrap().is_empty());
+        assert!(found.unwrap().found.is_empty());
         let in_all = sent() - before;
         assert!(in_all > 4_000_000 && 3 * at_first < 2 * in_all, "{at_first} of {in_all} bytes");
     });
