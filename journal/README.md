@@ -114,6 +114,8 @@ found it, its cause, the fix and what that cost.
 | [fan-out](fan-out.md) | Hubs in large clusters, and shards without a leader. |
 | [changing-the-coordinator](changing-the-coordinator.md) | What a new coordinator costs a large cluster. |
 | [ingest-beat](ingest-beat.md) | Batching on one *beat* for the whole cluster. **Replaced** by admission. |
+| [partial-reads](partial-reads.md) | The map and the searches while a shard has no leader. |
+| [triage-at-eight-million](triage-at-eight-million.md) | Counting the vehicles around alerts, without a cache miss for each. |
 | [overload](overload.md) | Keeping alerts on time in an overloaded cluster. Its *gate* is **replaced** by admission. |
 | [waiting-for-a-parser](waiting-for-a-parser.md) | Requests that got no answer, and shares for each token. Its queue is **replaced** by admission. |
 | [acknowledgement-tail](acknowledgement-tail.md) | The locks and pauses behind the slowest acknowledgements. |

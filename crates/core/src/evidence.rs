@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::vicinity::Vicinities;
 use crate::{Fix, Millis, Point, Settings, Slice, Vehicle, rest, vehicle_hash};
 
 /// How far from a place the vehicles around it may be.
@@ -17,8 +18,6 @@ pub const CRAWLING_KMH_MAX: f64 = 15.0;
 /// Speed is taken over about this long, so that the noise of single fixes counts for little.
 const SPAN_MS: Millis = 30_000;
 const SPAN_MS_MIN: Millis = 4_000;
-/// The side of a square of the grid: 0.026 degrees, which spans [`AROUND_M`] up to 84 degrees north.
-const SQUARE_BITS: u32 = 18;
 
 /// How far behind a follower can seem: 50 to 500 m, and what slow trackers add at a corner.
 const BEHIND_M: f64 = 600.0;
@@ -301,41 +300,22 @@ impl Around {
     }
 }
 
-fn square(point: Point) -> [i32; 2] {
-    [point.lat_e7 >> SQUARE_BITS, point.lon_e7 >> SQUARE_BITS]
-}
-
 /// Works out an answer from tracks that are already cut to what the question allows.
 pub struct Collector {
     ask: Ask,
     end_ms: Millis,
-    /// The places and then the sites, in and beside each square.
-    grid: foldhash::HashMap<[i32; 2], Vec<usize>>,
-    /// The same for the leads, from south to north.
-    leads: foldhash::HashMap<[i32; 2], Vec<(i32, usize)>>,
+    /// The places, and then the sites.
+    places: Vicinities,
+    leads: Vicinities,
     evidence: Evidence,
 }
 
 impl Collector {
     pub fn new(settings: &Settings, ask: Ask) -> Self {
-        let mut grid = foldhash::HashMap::<_, Vec<_>>::default();
-        for (index, &place) in ask.places.iter().chain(&ask.sites).enumerate() {
-            let [row, column] = square(place);
-            for near in (0..9).map(|step| [row + step / 3 - 1, column + step % 3 - 1]) {
-                grid.entry(near).or_default().push(index);
-            }
-        }
-        let mut leads = foldhash::HashMap::<_, Vec<_>>::default();
-        for (index, Lead { place, .. }) in ask.leads.iter().enumerate() {
-            let [[south, west], [north, east]] =
-                [-1.0, 1.0].map(|it| square(place.moved_m([it * (BEHIND_M + STALE_M); 2])));
-            let columns = BTreeSet::from_iter((west..east).chain([west, square(*place)[1], east]));
-            for near in (south..=north).flat_map(|row| columns.iter().map(move |it| [row, *it])) {
-                leads.entry(near).or_default().push((place.lat_e7, index));
-            }
-        }
-        leads.values_mut().for_each(|it| it.sort_unstable());
-        Self { end_ms: settings.end_of(ask.slice), leads, grid, evidence: ask.nothing(), ask }
+        // A metre more covers the rounding, and the Earth's curve.
+        let places = Vicinities::new(ask.places.iter().chain(&ask.sites).copied(), AROUND_M + 1.0);
+        let leads = Vicinities::new(ask.leads.iter().map(|it| it.place), BEHIND_M + STALE_M);
+        Self { end_ms: settings.end_of(ask.slice), places, leads, evidence: ask.nothing(), ask }
     }
 
     pub fn ask(&self) -> &Ask {
@@ -357,8 +337,8 @@ impl Collector {
     pub fn count_if_aside(&mut self, around: &[Fix], vehicle: &Vehicle) -> bool {
         let is_sampled = self.ask.sample.is_some_and(|it| it.has(vehicle));
         let is_by_a_lead =
-            || place_at(around, self.end_ms).is_some_and(|it| self.leads.contains_key(&square(it)));
-        let is_by_a_place = || around.iter().any(|fix| self.grid.contains_key(&square(fix.point)));
+            || place_at(around, self.end_ms).is_some_and(|it| self.leads.has_near(it));
+        let is_by_a_place = || around.iter().any(|fix| self.places.has_near(fix.point));
         if is_sampled || (!self.leads.is_empty() && is_by_a_lead()) || is_by_a_place() {
             return false;
         }
@@ -377,21 +357,17 @@ impl Collector {
         }
         if !self.leads.is_empty()
             && let Some(place) = place_at(track, self.end_ms)
-            && let Some(leads) = self.leads.get(&square(place))
+            && self.leads.has_near(place)
             && (track.len() == 1 || !stands_at(track, place))
         {
-            let [south, north] =
-                [-1.0, 1.0].map(|it| place.moved_m([0.0, it * (BEHIND_M + STALE_M)]).lat_e7);
-            let near = leads[leads.partition_point(|it| it.0 < south)..].iter();
-            for &(_, index) in near.take_while(|it| it.0 <= north) {
+            for index in self.leads.near(place) {
                 if let Some(off_m) = self.ask.leads[index].misfit_m(track) {
                     add_name(&mut self.evidence.behind[index], (off_m, vehicle()), BEHIND_MAX);
                 }
             }
         }
-        let near =
-            nearest(track, self.end_ms).and_then(|at| self.grid.get(&square(track[at].point)));
-        for &index in near.into_iter().flatten() {
+        let Some(at) = nearest(track, self.end_ms) else { return };
+        for index in self.places.near(track[at].point) {
             let Some(site) = index.checked_sub(self.ask.places.len()) else {
                 self.evidence.around[index].count(self.ask.places[index], track, self.end_ms);
                 continue;

@@ -21,6 +21,7 @@ mod shard_map;
 pub mod tenant;
 pub mod time;
 mod trip_event;
+mod vicinity;
 
 pub use alarm::Alarms;
 pub use batch::{BatchError, BatchSummary, FixBatch, ReceivedBatch};
