@@ -104,7 +104,7 @@ We did not run `convoy verify`. Old's six scans gave 135,102 events, whose SHA-2
 The rules differ between the releases. We compared neither checksum with its reference's.
 
 **What these runs do not show.** They are too short for the route model to learn much, so they understate what routes cost, and new's route scoring
-is [dearer](../CHANGELOG.md#costs). We killed no node, and made no burst. The separate small machines of [0.4.0's figures](performance-0.5.0.md#the-full-load-on-three-small-machines)
+is [dearer](performance-0.5.0.md#what-050s-fixes-cost). We killed no node, and made no burst. The separate small machines of [0.4.0's figures](performance-0.5.0.md#the-full-load-on-three-small-machines)
 were not available. There, over 30 minutes, 0.4.0 did 174,000 points/s a core, against 275,000 here, so neither set of figures stands for the other.
 
 ## 0.4.0 against 0.3.0 and 0.1.0

@@ -3,7 +3,7 @@
 This was the manual's page at release 0.5.0.
 
 Release 0.5.0 has been timed on one machine only. **The figures from separate machines are of release 0.4.0, and have not been measured again.**
-The [changelog](../CHANGELOG.md#costs) says what the fixes since then have cost.
+[The last section](#what-050s-fixes-cost) says what the fixes since then have cost.
 
 Cluster runs use TLS, fsync, the real clock, their release's default rule, and CSV bodies. The *full load*
 is 2 million vehicles and 251,000 points/s, with a hot spot of 40,000 vehicles and a jam of 5,000. It
@@ -119,3 +119,16 @@ One run of 14 minutes had 28 faults, one at a time. [The journal](final-check.md
 | a carrier's backlog, from a sender that ignores `Retry-After` | 4.0 s | 29 s |
 
 That backlog is overload. It made 866,000 positions `late` that had been sent in time.
+
+## What 0.5.0's fixes cost
+
+- At the full load on one machine, in the runs with a quiet host, a core does 5 to 10% fewer points/s than in 0.4.0, and healthy alerts come 11 to 30 ms later. Both are within the spread of all three runs. The slowest alert after the coordinator is paused takes 366 to 521 ms, against 386 to 425. Acknowledgements and memory are about the same. [The runs](against-the-baseline.md#050-against-040) are too short to show what routes cost.
+- Scoring routes takes about 40% more processor time, and the model a fifth more memory. [Some accuracy figures](../docs/routes.md#accuracy) are better and some worse.
+- Depots raise more false gatherings on a cluster's first day. A feed that is down for over seven minutes raises a silence for each watched vehicle that was moving.
+- A log with one copy takes two fsyncs for each commit. Each node's folder has a file `ballast`, of 4 to 68 MiB.
+- `scan` takes up to 5% longer on one thread in the quiet runs. A sender may hold up to 1 GiB of batches that were put off.
+- A node that is too small for its load refuses its shards' positions until it has room. A returning node installs large snapshots one at a time.
+- A merge needs room for four times its input, and a running export holds retention back. So does a change of leader, for 8 s.
+- After an outage of 20 to 75 s, a true silence is raised up to `gap_ms_max` later. A new place that no vehicle has been seen to leave raises four halts, not two.
+- Triage does not run while the clocks are doubted after a long stop. Judging a gap in the fixes more strictly, and looking for halts after an outage, raise [some false alerts](README.md#known-issues) that 0.4.0 did not.
+- A shard's first erasure after a restore copies all the objects that it has inherited.
