@@ -106,7 +106,7 @@ impl Copies {
     }
 
     fn rehearse(&mut self, meter: &mut Meter) {
-        meter.time("store: merge", || self.source.merge());
+        meter.time("store: early merge", || self.source.merge_early());
         self.early = Some(meter.time("segments: first", || self.source.segments()));
     }
 

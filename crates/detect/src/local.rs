@@ -21,8 +21,10 @@ use convoy_core::prefetch::prefetch;
 
 /// How many positions a plan is balanced on.
 const SAMPLE_POINTS: usize = 4096;
-/// At the usual rate of reports, this many fixes a slice make a shard of about 600 KB.
-const FIXES_A_SHARD: usize = 2_048;
+/// The fewest and the most fixes a slice that suit a shard. Each has a fixed cost in every stage.
+const FIXES_A_SHARD: [usize; 2] = [2_048, 262_144];
+/// A thread that is done early can take a shard from another.
+const SHARDS_A_THREAD: usize = 4;
 /// Small shards scatter their segments in groups of about so many, which fit in a core's own cache. Each message,
 /// and each strip in it, has a fixed cost.
 const SEGMENTS_A_SOURCE: usize = 32_768;
@@ -93,10 +95,11 @@ impl Local {
         }
     }
 
-    /// The count of shards that is quickest for that many fixes a slice: one at which a shard fits
-    /// in a core's own cache.
+    /// The count of shards that is quickest for that many fixes a slice, on the current pool.
     pub fn best_shards(fixes_a_slice: usize) -> usize {
-        (fixes_a_slice / FIXES_A_SHARD).clamp(1, SHARDS_MAX)
+        let [most, fewest] = FIXES_A_SHARD.map(|fixes| fixes_a_slice / fixes);
+        let busy = 1 + SHARDS_A_THREAD * (rayon::current_num_threads() - 1);
+        busy.clamp(fewest, most).clamp(1, SHARDS_MAX)
     }
 
     pub fn shards(&self) -> impl ExactSizeIterator<Item = &Shard> {

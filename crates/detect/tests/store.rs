@@ -257,6 +257,7 @@ impl Copy {
         match rng.random_range(0..60) {
             0 => self.restart(number),
             1..=3 => self.shard(number).merge(),
+            26..=31 => self.shard(number).merge_early(),
             4..=6 => self.shard(number).merge_sealed(),
             7..=9 => model.check_latest(self.shard(number)),
             10..=15 => {

@@ -7,8 +7,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::hash::{BuildHasher, Hasher};
 
-use convoy_core::prefetch::{load_together, prefetch_far};
-use convoy_core::{Millis, Vehicle};
+use convoy_core::prefetch::prefetch_far;
+use convoy_core::{Fix, FixBatch, Millis, Slice, Vehicle};
 use foldhash::quality::RandomState;
 
 use super::allocated;
@@ -38,6 +38,9 @@ pub struct Fleet {
     free: BinaryHeap<Reverse<Slot>>,
     /// The most slots that it had before it last shrank.
     slots_before: usize,
+    /// A bit for each slot that is known to have a fix at or after `active_from_ms`.
+    active: Vec<u64>,
+    active_from_ms: Millis,
     /// The sum of [`long_id_bytes`].
     pub long_id_bytes: usize,
 }
@@ -45,6 +48,14 @@ pub struct Fleet {
 /// What each copy of an ID takes on the heap.
 fn long_id_bytes(vehicle: &Vehicle) -> usize {
     if vehicle.is_heap_allocated() { vehicle.len() } else { 0 }
+}
+
+/// An ID of a usual length as three words, which overlap. So no branch depends on its exact length.
+#[inline(always)]
+fn id_words(vehicle: &[u8]) -> Option<[u64; 3]> {
+    let (first, last) = (vehicle.first_chunk()?, vehicle.last_chunk()?);
+    let middle = vehicle[(vehicle.len() - 8) / 2..].first_chunk()?;
+    (vehicle.len() <= 24).then(|| [*first, *middle, *last].map(u64::from_ne_bytes))
 }
 
 impl Fleet {
@@ -93,18 +104,29 @@ impl Fleet {
         allocated(&self.records) + self.tracks.memory_bytes() + self.index.memory_bytes()
     }
 
-    #[inline]
+    #[inline(always)]
     fn hash(&self, vehicle: &[u8]) -> u64 {
         let mut state = self.hasher.build_hasher();
-        state.write(vehicle);
+        if let Some(words) = id_words(vehicle) {
+            words.into_iter().for_each(|word| state.write_u64(word));
+            state.write_usize(vehicle.len());
+        } else {
+            state.write(vehicle);
+        }
         state.finish()
     }
 
-    #[inline]
+    #[inline(always)]
     fn holds(&self, slot: Slot, vehicle: &[u8]) -> bool {
-        self.records[slot as usize].vehicle.as_bytes() == vehicle
+        let held = self.records[slot as usize].vehicle.as_bytes();
+        held.len() == vehicle.len()
+            && match (id_words(held), id_words(vehicle)) {
+                (Some(a), Some(b)) => (a[0] ^ b[0]) | (a[1] ^ b[1]) | (a[2] ^ b[2]) == 0,
+                _ => held == vehicle,
+            }
     }
 
+    #[inline(never)]
     pub fn find(&self, vehicle: &[u8]) -> Option<Slot> {
         self.index.find(self.hash(vehicle), |slot| !vehicle.is_empty() && self.holds(slot, vehicle))
     }
@@ -131,9 +153,14 @@ impl Fleet {
 
     fn reindex(&mut self) {
         self.index = Index::with_room(self.records.len());
-        for (slot, record) in (0..).zip(&self.records) {
-            if !record.vehicle.is_empty() {
-                self.index.insert(self.hash(record.vehicle.as_bytes()), slot);
+        let mut hashes = Vec::with_capacity(RUN);
+        for (first, run) in (0..).step_by(RUN).zip(self.records.chunks(RUN)) {
+            hashes.extend(run.iter().map(|record| self.hash(record.vehicle.as_bytes())));
+            self.index.prefetch(&hashes);
+            for ((slot, record), hash) in (first..).zip(run).zip(hashes.drain(..)) {
+                if !record.vehicle.is_empty() {
+                    self.index.insert(hash, slot);
+                }
             }
         }
     }
@@ -145,35 +172,71 @@ impl Fleet {
 
     /// Guesses the slots of at most [`RUN`] vehicles, and starts to load their records and `heads`.
     /// [`Self::confirm`] turns a guess into an answer.
-    #[inline]
+    #[inline(always)]
     pub fn guess<'a>(
         &self,
         run: impl ExactSizeIterator<Item = &'a [u8]>,
         heads: Option<&Heads>,
     ) -> [Option<Slot>; RUN] {
-        let (mut hashes, mut guesses, mut lines) = ([0; RUN], [None; RUN], [&0; RUN]);
-        let len = run.len();
-        for (at, vehicle) in run.enumerate() {
-            hashes[at] = self.hash(vehicle);
-            lines[at] = self.index.home_of(hashes[at]);
+        let (mut hashes, len) = ([0; RUN], run.len());
+        for (hash, vehicle) in hashes.iter_mut().zip(run) {
+            *hash = self.hash(vehicle);
         }
-        load_together(&lines[..len]);
-        for at in 0..len {
-            guesses[at] = self.index.find(hashes[at], |_| true);
-        }
-        for &slot in guesses[..len].iter().flatten() {
-            // A record may lie across two lines.
-            let record = self.records.as_ptr().wrapping_add(slot as usize);
-            prefetch_far(record);
-            prefetch_far(record.wrapping_byte_add(size_of::<Record>() - 1));
-            heads.inspect(|heads| heads.prefetch(slot));
+        self.index.prefetch(&hashes[..len]);
+        let guesses = self.guess_by(&hashes[..len]);
+        if let Some(heads) = heads {
+            guesses.iter().flatten().for_each(|&slot| heads.prefetch(slot));
         }
         guesses
     }
 
-    #[inline]
+    /// Guesses the slots for some hashes, and starts to load their records.
+    #[inline(always)]
+    fn guess_by(&self, hashes: &[u64]) -> [Option<Slot>; RUN] {
+        let mut guesses = [None; RUN];
+        for (guess, &hash) in guesses.iter_mut().zip(hashes) {
+            *guess = self.index.guess(hash);
+        }
+        for slot in guesses[..hashes.len()].iter().map(|guess| guess.unwrap_or(0) as usize) {
+            // A record may lie across two lines.
+            let record = self.records.as_ptr().wrapping_add(slot);
+            prefetch_far(record);
+            prefetch_far(record.wrapping_byte_add(size_of::<Record>() - 1));
+            prefetch_far(self.active.as_ptr().wrapping_add(slot / 64));
+        }
+        guesses
+    }
+
+    #[inline(always)]
     pub fn confirm(&self, guess: Option<Slot>, vehicle: &[u8]) -> Option<Slot> {
-        guess.filter(|&slot| self.holds(slot, vehicle)).or_else(|| self.find(vehicle))
+        match guess {
+            Some(slot) if self.holds(slot, vehicle) => guess,
+            _ => self.find(vehicle),
+        }
+    }
+
+    /// Hands over each row of a [`FixBatch`] with its vehicle's slot. While memory answers one step of a run's
+    /// look-ups, it works on another run.
+    #[inline(always)]
+    pub fn look_up_each(&self, batch: &[u8], mut each: impl FnMut(&[u8], &Fix, Option<Slot>)) {
+        let (mut unhashed, mut rest) = (batch, batch);
+        let (mut hashes, mut guesses, mut guessed) = ([0; RUN], [None; RUN], 0);
+        while !rest.is_empty() {
+            let mut hashed = 0;
+            while hashed < RUN
+                && let Some((vehicle, _)) = FixBatch::read_row(&mut unhashed)
+            {
+                hashes[hashed] = self.hash(vehicle);
+                hashed += 1;
+            }
+            assert!(hashed + guessed > 0, "a batch has whole rows");
+            self.index.prefetch(&hashes[..hashed]);
+            for &guess in &guesses[..guessed] {
+                let (vehicle, fix) = FixBatch::read_row(&mut rest).expect("it has been hashed");
+                each(vehicle, &fix, self.confirm(guess, vehicle));
+            }
+            (guesses, guessed) = (self.guess_by(&hashes[..hashed]), hashed);
+        }
     }
 
     #[inline(always)]
@@ -183,22 +246,36 @@ impl Fleet {
 
     pub fn test_smoothness(&mut self, rule: &Rule) {
         for number in 0..self.tracks.pages().len() {
-            self.tracks.page_mut(number).test_smoothness(rule);
+            let page = self.tracks.page_mut(number);
+            (0..PAGE_SLOTS).for_each(|place| page.test_smoothness(place, rule));
         }
+    }
+
+    /// Notes which slots have had a fix from a slice on, for [`Self::surely_reaches`].
+    pub fn note_active(&mut self, rule: &Rule, slice: Slice) {
+        self.active_from_ms = rule.settings.start_of(slice);
+        self.active.clear();
+        self.active.resize(self.tracks.pages().len() * PAGE_SLOTS / 64, u64::MAX);
+        for slot in self.tracks.select_heard(rule, slice, |heard| heard == 0) {
+            self.active[slot as usize / 64] &= !(1 << (slot % 64));
+        }
+    }
+
+    /// Whether a slot has a fix at or after an instant, as far as a bit can show that seldom misses the cache.
+    #[inline(always)]
+    pub fn surely_reaches(&self, slot: Slot, time_ms: Millis) -> bool {
+        let bits = self.active.get(slot as usize / 64).copied().unwrap_or(0);
+        (bits >> (slot % 64) & 1 == 1) & (self.active_from_ms >= time_ms)
     }
 
     /// Frees the slots that have no stored fix from `floor_ms` on, unless `is_needed` says otherwise.
     pub fn evict(&mut self, rule: &Rule, floor_ms: Millis, is_needed: impl Fn(Slot) -> bool) {
-        let mut silent = Vec::new();
-        let heard = self.tracks.heard_from(rule, rule.settings.slice_of(floor_ms) + 1);
-        heard.for_each(|(slot, heard)| {
-            if heard == 0
-                && self.records.get(slot as usize).is_some_and(|it| !it.vehicle.is_empty())
+        let first_whole = rule.settings.slice_of(floor_ms) + 1;
+        let mut silent = self.tracks.select_heard(rule, first_whole, |heard| heard == 0);
+        silent.retain(|&slot| {
+            self.records.get(slot as usize).is_some_and(|it| !it.vehicle.is_empty())
                 && !self.fixes(slot, rule).reaches(floor_ms)
                 && !is_needed(slot)
-            {
-                silent.push(slot);
-            }
         });
         for slot in silent {
             self.tracks.page_mut(slot as usize / PAGE_SLOTS).clear(slot as usize % PAGE_SLOTS);

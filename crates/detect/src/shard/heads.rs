@@ -4,7 +4,7 @@
 //! out of order within a second of another, needs the track and the inbox. Heads are no part of the state.
 
 use convoy_core::Millis;
-use convoy_core::prefetch::prefetch_far;
+use convoy_core::prefetch::{prefetch, prefetch_far};
 
 use super::Shard;
 use super::fleet::Slot;
@@ -31,6 +31,12 @@ impl Head {
     #[inline(always)]
     fn ticks_back(&self, time_ms: u32) -> u32 {
         (self.latest_ms >> TICK_SHIFT).wrapping_sub(time_ms >> TICK_SHIFT)
+    }
+
+    #[inline(always)]
+    fn may_have(&self, time_ms: u32) -> bool {
+        time_ms <= self.latest_ms
+            && ((!self.ticks).unbounded_shr(self.ticks_back(time_ms)) & 1 == 0)
     }
 
     #[inline(always)]
@@ -85,9 +91,12 @@ impl Heads {
 
     #[inline(always)]
     pub fn may_have(&self, slot: Slot, time_ms: Millis) -> bool {
-        let (head, time_ms) = (&self.heads[slot as usize], (time_ms - self.base_ms) as u32);
-        (time_ms <= head.latest_ms)
-            & ((!head.ticks).unbounded_shr(head.ticks_back(time_ms)) & 1 == 0)
+        self.heads[slot as usize].may_have((time_ms - self.base_ms) as u32)
+    }
+
+    #[inline(always)]
+    pub fn marker(&mut self) -> Marker<'_> {
+        Marker { base_ms: self.base_ms, heads: &mut self.heads }
     }
 
     #[inline(always)]
@@ -95,6 +104,32 @@ impl Heads {
         let head = &mut self.heads[slot as usize];
         head.mark((time_ms - self.base_ms) as u32);
         head
+    }
+}
+
+/// The heads, borrowed so that a loop can keep all that it needs in registers.
+pub struct Marker<'a> {
+    base_ms: Millis,
+    heads: &'a mut [Head],
+}
+
+impl Marker<'_> {
+    /// Starts to load one head into the second cache, and one that is needed sooner into the nearest.
+    #[inline(always)]
+    pub fn prefetch(&self, later: Slot, sooner: Slot) {
+        prefetch_far(self.heads.as_ptr().wrapping_add(later as usize));
+        prefetch(self.heads.as_ptr().wrapping_add(sooner as usize));
+    }
+
+    /// Marks a time, and gives the head, if the slot surely has no fix for that.
+    #[inline(always)]
+    pub fn mark_if_new(&mut self, slot: Slot, time_ms: Millis) -> Option<&mut Head> {
+        let (head, time_ms) = (&mut self.heads[slot as usize], (time_ms - self.base_ms) as u32);
+        if head.may_have(time_ms) {
+            return None;
+        }
+        head.mark(time_ms);
+        Some(head)
     }
 }
 

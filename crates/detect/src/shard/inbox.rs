@@ -72,7 +72,12 @@ impl Row {
 
     #[inline(always)]
     pub fn received_ms(&self, epoch: &Epoch) -> Millis {
-        epoch.closed_ms + Millis::from(self.field(AFTER_CLOSE_MS))
+        epoch.closed_ms + Millis::from(self.after_close_ms())
+    }
+
+    #[inline(always)]
+    pub fn after_close_ms(&self) -> u16 {
+        self.field(AFTER_CLOSE_MS) as u16
     }
 
     #[inline(always)]
@@ -96,8 +101,10 @@ pub struct Bucket {
     pub sealed: usize,
     /// The first row's number. The numbers run on, and wrap, so that no link need be cleared.
     first: u32,
-    /// How many rows it has been given since the seal.
-    given: usize,
+    /// The number of the first row since the seal.
+    first_open: u32,
+    /// How many rows it was given between the last two seals.
+    expected: usize,
 }
 
 impl Bucket {
@@ -105,7 +112,12 @@ impl Bucket {
     #[inline(always)]
     pub fn fix(&self, at: usize, epoch: &Epoch) -> Fix {
         let row = &self.rows[at];
-        let mut fix = Fix::new(row.time_ms(epoch), row.point);
+        self.complete(at, Fix::new(row.time_ms(epoch), row.point))
+    }
+
+    /// Gives the bare fix of the row at an index its speed, heading and alarms.
+    #[inline(always)]
+    pub fn complete(&self, at: usize, mut fix: Fix) -> Fix {
         if let Some(motion) = self.motions.get(at) {
             let decode = |code: u32| code.checked_sub(1).map(|value| value as u16);
             (fix.speed_cms, fix.heading_cdeg) =
@@ -130,23 +142,85 @@ impl Bucket {
         self.alarms.iter_mut().for_each(|it| it.0 -= count);
         self.sealed = self.sealed.saturating_sub(count);
         self.first = self.first.wrapping_add(count as u32);
+        self.rows.shrink_to(self.room());
+        self.motions.shrink_to(self.rows.capacity());
+        self.alarms.shrink_to_fit();
     }
 
     /// Links the row at an index to its vehicle's row with the number `last`, and makes that its own number.
     #[inline(always)]
     pub fn link(&mut self, at: usize, last: &mut u32) {
+        let rows_back = self.rows_back(at, last);
+        self.rows[at].link(rows_back);
+    }
+
+    /// The link that [`Self::link`] gives.
+    #[inline(always)]
+    fn rows_back(&self, at: usize, last: &mut u32) -> u32 {
         let number = self.first.wrapping_add(at as u32);
         let back = number.wrapping_sub(std::mem::replace(last, number));
-        self.rows[at].link(if back as usize <= at { back } else { 0 });
+        if back as usize <= at { back } else { 0 }
+    }
+
+    /// The room that it should have, for more rows than it has. A node needs most memory just after a close, when
+    /// a source has few. So the room is for a quarter of a usual slice's rows at first, and then for all.
+    fn room(&self) -> usize {
+        let (len, usual) = (self.rows.len(), self.expected + self.expected / 7);
+        let step = [usual / 4, usual].into_iter().find(|&room| room > len);
+        step.unwrap_or(len + len / 8) + 32
     }
 
     #[cold]
     fn grow(&mut self) {
-        self.rows.reserve_exact(self.rows.len() / 8 + 32);
+        self.rows.reserve_exact(self.room() - self.rows.len());
+    }
+
+    /// Gives the last row a fix's speed, heading and alarms.
+    #[inline(always)]
+    pub fn describe_last(&mut self, fix: &Fix) {
+        let at = self.rows.len() - 1;
+        if fix.speed_cms.is_some() | fix.heading_cdeg.is_some() {
+            let encode = |value: Option<u16>| value.map_or(0, |value| u32::from(value) + 1);
+            if self.motions.len() < at {
+                self.motions.resize(at, 0);
+            }
+            self.motions.push(encode(fix.speed_cms) * HEADINGS + encode(fix.heading_cdeg));
+        }
+        if fix.alarms.bits() != 0 {
+            self.alarms.push((at, fix.alarms));
+        }
     }
 
     fn memory_bytes(&self) -> usize {
         allocated(&self.rows) + allocated(&self.motions) + allocated(&self.alarms)
+    }
+}
+
+/// Appends fixes that were received at one time.
+pub struct Appender<'a> {
+    buckets: &'a mut [Bucket],
+    open_ms: Millis,
+    /// Their part of a row's head.
+    received: u64,
+}
+
+impl Appender<'_> {
+    /// [`Inbox::push`] for a fix's time and position alone. It gives the bucket.
+    #[inline(always)]
+    pub fn push(&mut self, slot: Slot, fix: &Fix, last: Option<&mut u32>) -> &mut Bucket {
+        let bucket = &mut self.buckets[slot as usize / BUCKET_SLOTS];
+        let time = ((fix.time_ms - self.open_ms) as u64) << INTO_OPEN_MS.start;
+        let mut head = (u64::from(slot) % BUCKET_SLOTS as u64) | time | self.received;
+        if let Some(last) = last {
+            head |= u64::from(bucket.rows_back(bucket.rows.len(), last).min(FAR)) << LINK.start;
+        }
+        // The processor cannot follow so many streams by itself.
+        prefetch(bucket.rows.as_ptr().wrapping_add(bucket.rows.len() + 16));
+        if bucket.rows.len() == bucket.rows.capacity() {
+            bucket.grow();
+        }
+        bucket.rows.push(Row { head, point: fix.point });
+        bucket
     }
 }
 
@@ -180,18 +254,16 @@ impl Inbox {
         self.buckets.resize_with(slots.div_ceil(BUCKET_SLOTS), Bucket::default);
     }
 
-    /// Ends the `open` epoch, and gives back the room that it has not needed.
+    /// Ends the `open` epoch.
     pub fn seal(&mut self, open: Epoch) {
         assert_eq!(self.sealed_len(), 0, "the rows of the epoch before are merged first");
         self.sealed_epoch = open;
         for bucket in &mut self.buckets {
             bucket.sealed = bucket.rows.len();
-            let given = std::mem::take(&mut bucket.given);
-            if bucket.rows.capacity() > given * 3 / 2 {
-                bucket.rows.shrink_to(given * 5 / 4);
-            }
-            bucket.motions.shrink_to(bucket.rows.capacity());
-            bucket.alarms.shrink_to_fit();
+            let next = bucket.first.wrapping_add(bucket.rows.len() as u32);
+            let given = next.wrapping_sub(std::mem::replace(&mut bucket.first_open, next));
+            bucket.expected = given as usize;
+            bucket.rows.shrink_to(bucket.room());
         }
     }
 
@@ -204,29 +276,13 @@ impl Inbox {
         (fix, received_ms): (&Fix, Millis),
         last: Option<&mut u32>,
     ) {
-        let bucket = &mut self.buckets[slot as usize / BUCKET_SLOTS];
-        let at = bucket.rows.len();
-        if at == bucket.rows.capacity() {
-            bucket.grow();
-        }
-        let head = (u64::from(slot) % BUCKET_SLOTS as u64)
-            | ((fix.time_ms - open.open_ms) as u64) << INTO_OPEN_MS.start
-            | ((received_ms - open.closed_ms) as u64) << AFTER_CLOSE_MS.start;
-        // The processor cannot follow so many streams by itself.
-        prefetch(bucket.rows.as_ptr().wrapping_add(at + 16));
-        bucket.rows.push(Row { head, point: fix.point });
-        bucket.given += 1;
-        if let Some(last) = last {
-            bucket.link(at, last);
-        }
-        if fix.speed_cms.is_some() | fix.heading_cdeg.is_some() {
-            let encode = |value: Option<u16>| value.map_or(0, |value| u32::from(value) + 1);
-            bucket.motions.resize(at, 0);
-            bucket.motions.push(encode(fix.speed_cms) * HEADINGS + encode(fix.heading_cdeg));
-        }
-        if fix.alarms.bits() != 0 {
-            bucket.alarms.push((at, fix.alarms));
-        }
+        self.appender(*open, received_ms).push(slot, fix, last).describe_last(fix);
+    }
+
+    #[inline(always)]
+    pub fn appender(&mut self, open: Epoch, received_ms: Millis) -> Appender<'_> {
+        let received = ((received_ms - open.closed_ms) as u64) << AFTER_CLOSE_MS.start;
+        Appender { buckets: &mut self.buckets, open_ms: open.open_ms, received }
     }
 
     /// The epoch of a bucket's row at an index.

@@ -3,14 +3,12 @@
 //! A verdict depends only on the vehicle's own earlier fixes, and new vehicles get their slots in the log's
 //! order. So a copy that gives no verdicts can leave the repeats to the merge, and ends up with the same.
 
-use std::ops::RangeInclusive;
-
 use convoy_core::{Fix, FixBatch, Millis, Point, Verdict};
 
 use super::fleet::{RUN, Slot};
-use super::heads::Heads;
+use super::heads::{Heads, Marker};
 use super::history::KEYS_MAX;
-use super::inbox::{Epoch, TooLong};
+use super::inbox::{Epoch, Inbox, TooLong};
 use super::packed::Block;
 use super::tracks::BUCKET_SLOTS;
 use super::{PackedFixes, Shard};
@@ -23,11 +21,12 @@ const APPENDS_A_FIX: usize = 4;
 type Row<'a> = (&'a [u8], Fix, Millis);
 
 /// What is the same for all fixes that were received at one time.
+#[derive(Clone, Copy)]
 struct Intake {
     epoch: Epoch,
     received_ms: Millis,
     /// A fix is saved if its time is new and among these.
-    timely_ms: RangeInclusive<Millis>,
+    timely_ms: [Millis; 2],
     /// Whether the saved ones get receipts.
     is_filed: bool,
 }
@@ -35,7 +34,7 @@ struct Intake {
 impl Intake {
     #[inline(always)]
     fn is_timely(&self, fix: &Fix) -> bool {
-        (*self.timely_ms.start() <= fix.time_ms) & (fix.time_ms <= *self.timely_ms.end())
+        (self.timely_ms[0] <= fix.time_ms) && (fix.time_ms <= self.timely_ms[1])
     }
 }
 
@@ -45,6 +44,52 @@ pub(super) fn take_run<T>(items: &mut impl Iterator<Item = T>, run: &mut Vec<T>)
     run.clear();
     run.extend(items.take(RUN));
     !run.is_empty()
+}
+
+/// Appends a block's timely fixes.
+#[inline(never)]
+fn append_block(inbox: &mut Inbox, intake: Intake, block: &Block) {
+    let (mut buckets, is_bare) =
+        (inbox.appender(intake.epoch, intake.received_ms), block.is_bare());
+    for (row, slot) in block.slots().enumerate() {
+        let fix = block.bare_fix(row);
+        if intake.is_timely(&fix) {
+            let bucket = buckets.push(slot, &fix, None);
+            if !is_bare {
+                bucket.describe_last(&block.fix(row));
+            }
+        }
+    }
+}
+
+/// Appends those of a block's fixes that are timely and surely new. It lists the rows of the others, and says how
+/// many they are. No fix with the vehicle and the time of one of those is appended after it.
+#[inline(never)]
+fn append_new(
+    inbox: &mut Inbox,
+    (intake, mut heads): (Intake, Marker),
+    block: &Block,
+    doubtful: &mut [u8; BLOCK_LEN],
+) -> usize {
+    let (mut buckets, is_bare) =
+        (inbox.appender(intake.epoch, intake.received_ms), block.is_bare());
+    let (coming, mut count) = (block.coming_slots(), 0);
+    for (row, slot) in block.slots().enumerate() {
+        heads.prefetch(coming[row], block.slot((row + 8) % BLOCK_LEN));
+        let fix = block.bare_fix(row);
+        if intake.is_timely(&fix)
+            && let Some(head) = heads.mark_if_new(slot, fix.time_ms)
+        {
+            let bucket = buckets.push(slot, &fix, Some(&mut head.last_row));
+            if !is_bare {
+                bucket.describe_last(&block.fix(row));
+            }
+        } else {
+            doubtful[count] = row as u8;
+            count += 1;
+        }
+    }
+    count
 }
 
 impl Shard {
@@ -97,12 +142,13 @@ impl Shard {
         let intake = self.intake(self.epoch(), self.received_ms(fixes), true);
         let (mut heads, mut blocks) = (self.take_heads(), self.unpack(fixes));
         let mut verdicts = Vec::with_capacity(fixes.len_max());
+        blocks.coming_slots()[..fixes.slotted().min(BLOCK_LEN)]
+            .iter()
+            .for_each(|&it| heads.prefetch(it));
         while let Some(block) = blocks.next() {
-            block.slots().for_each(|slot| heads.prefetch(slot));
-            self.prefetch_doubts(&heads, block);
-            for (row, slot) in block.slots().enumerate() {
-                verdicts.push(self.judge(&intake, &mut heads, slot, &block.fix(row)));
-            }
+            let first = verdicts.len();
+            verdicts.resize(first + block.len(), Verdict::Saved);
+            self.judge_block(&intake, &mut heads, block, &mut verdicts[first..]);
         }
         verdicts.resize(fixes.slotted(), self.void_verdict(fixes));
 
@@ -136,9 +182,7 @@ impl Shard {
         let intake = self.intake(self.epoch(), self.received_ms(fixes), true);
         let mut blocks = self.unpack(fixes);
         while let Some(block) = blocks.next() {
-            for (row, slot) in block.slots().enumerate() {
-                self.append(&intake, slot, &block.fix(row));
-            }
+            append_block(&mut self.inbox, intake, block);
         }
         let (mut rows, mut run) = (fixes.named_rows(), Vec::new());
         while take_run(&mut rows, &mut run) {
@@ -184,7 +228,7 @@ impl Shard {
     fn intake(&self, epoch: Epoch, received_ms: Millis, is_filed: bool) -> Intake {
         let stamped_through_ms = self.floor_ms + self.rule.span_ms() - 1;
         let last_ms = stamped_through_ms.min(received_ms + self.settings().ahead_ms_max);
-        Intake { epoch, received_ms, timely_ms: epoch.open_ms..=last_ms, is_filed }
+        Intake { epoch, received_ms, timely_ms: [epoch.open_ms, last_ms], is_filed }
     }
 
     /// The slot of a named fix's vehicle, or the fix's verdict. A new vehicle gets a slot only for a fix that is saved.
@@ -221,20 +265,26 @@ impl Shard {
         }
     }
 
-    /// Starts to load what the fixes will be compared with whose times may not be new. After an outage they
-    /// are many, and each search alone would wait for memory three times.
-    #[inline(always)]
-    fn prefetch_doubts(&self, heads: &Heads, block: &Block) {
-        let (mut doubtful, mut count) = ([0; BLOCK_LEN], 0);
-        for (row, slot) in block.slots().enumerate() {
-            doubtful[count % BLOCK_LEN] = slot;
-            count += usize::from(heads.may_have(slot, block.bare_fix(row).time_ms));
-        }
-        for &slot in &doubtful[..count] {
+    /// Puts right those of a block's verdicts that are not [`Verdict::Saved`].
+    fn judge_block(
+        &mut self,
+        intake: &Intake,
+        heads: &mut Heads,
+        block: &Block,
+        verdicts: &mut [Verdict],
+    ) {
+        let mut rows = [0; BLOCK_LEN];
+        let count = append_new(&mut self.inbox, (*intake, heads.marker()), block, &mut rows);
+        let doubtful = rows[..count].iter().map(|&row| (usize::from(row), block.slot(row.into())));
+        // After an outage they are many, and each search alone would wait for memory three times.
+        for (_, slot) in doubtful.clone() {
             self.fleet.tracks.prefetch_place(slot);
             self.inbox.prefetch(slot, heads.last_row(slot));
         }
-        doubtful[..count].iter().for_each(|&slot| self.fleet.prefetch_fixes(slot));
+        doubtful.clone().for_each(|(_, slot)| self.fleet.prefetch_fixes(slot));
+        for (row, slot) in doubtful {
+            verdicts[row] = self.judge(intake, heads, slot, &block.fix(row));
+        }
     }
 
     /// Puts a fix in the inbox if it is to be saved.

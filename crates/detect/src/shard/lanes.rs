@@ -5,15 +5,15 @@
 
 #![allow(clippy::needless_range_loop, reason = "a lane is one index into many columns")]
 
-use convoy_core::{Point, Segment};
+use convoy_core::{Millis, Point, Segment};
 use fearless_simd::{prelude::*, u32x16};
 
 use super::fixes::{Rule, Window};
 use super::form::{NARROW_STAMP_END, STAMP_SHIFT, fields, stamp_of};
-use super::page::{PAGE_SLOTS, Page, WORDS_BEFORE};
-use crate::track::{PICKS, RECKON_BASE_MS, Spot, segment_of};
+use super::page::{PAGE_SLOTS, Page, Preload, WORDS_BEFORE};
+use crate::track::{Corner, PICKS, RECKON_BASE_MS, Spot, segment_of};
 
-const LANES: usize = 32;
+const LANES: usize = 16;
 /// A segment's start, its end, and the five of its mean.
 const INSTANTS: usize = 7;
 /// So many of a track's fixes are compared with an instant at once.
@@ -31,17 +31,17 @@ pub struct Lanes {
     /// For each instant, the two fixes through it and the two after. Those that the view lacks are anything.
     around: [[[u64; 4]; LANES]; INSTANTS],
     picks: [[u64; LANES]; PICKS],
-    /// How many of the view's fixes are at or before each instant.
-    passed: [[i32; LANES]; INSTANTS],
+    /// How many of the view's fixes are at or before each instant, and how many of the track's are before the view.
+    passed: [[i32; LANES]; INSTANTS + 1],
     /// How many it has.
     lens: [i32; LANES],
     corners: [[i32; LANES]; 2],
     flags: [i32; LANES],
 }
 
-/// The stamps of sixteen narrow fixes.
+/// The stamps of sixteen narrow fixes, but the highest there is for those from an index on.
 #[inline(always)]
-fn stamps<S: Simd>(simd: S, words: &[u64]) -> u32x16<S> {
+fn stamps<S: Simd>(simd: S, words: &[u64], end: usize) -> u32x16<S> {
     let halves: &[u32] = bytemuck::cast_slice(&words[..16]);
     let (first, second) =
         (u32x16::from_slice(simd, &halves[..16]), u32x16::from_slice(simd, &halves[16..]));
@@ -50,19 +50,18 @@ fn stamps<S: Simd>(simd: S, words: &[u64]) -> u32x16<S> {
     } else {
         first.unzip_low(second)
     };
-    high >> (STAMP_SHIFT - u32::BITS)
+    let are_own = u32x16::from_fn(simd, |at| at as u32).simd_lt(end as u32);
+    are_own.select(high >> (STAMP_SHIFT - u32::BITS), u32x16::splat(simd, u32::MAX))
 }
 
-/// Gives how many of the first `len` fixes, but of [`RUN`] at most, are below a stamp.
+/// Gives how many of the first `len` of some narrow fixes are below a stamp.
 #[inline(always)]
-fn counter<S: Simd>(simd: S, words: &[u64], len: usize) -> impl Fn(u32) -> usize {
-    let run: &[u64; RUN] = words.first_chunk().expect("words follow");
-    let (low, high) = (stamps(simd, &run[..16]), stamps(simd, &run[16..]));
-    let past_the_end = 1 << len.min(RUN);
+fn counter<S: Simd>(simd: S, run: &[u64; RUN], len: usize) -> impl Fn(u32) -> usize {
+    let (low, high) = (stamps(simd, run, len), stamps(simd, &run[16..], len.saturating_sub(16)));
     #[inline(always)]
     move |stamp| {
-        let later = low.simd_ge(stamp).to_bitmask() | high.simd_ge(stamp).to_bitmask() << 16;
-        (later | past_the_end).trailing_zeros() as usize
+        let below = low.simd_lt(stamp).to_bitmask() | high.simd_lt(stamp).to_bitmask() << 16;
+        (below as u32).count_ones() as usize
     }
 }
 
@@ -71,48 +70,48 @@ impl Lanes {
         Self {
             around: [[[0; 4]; LANES]; INSTANTS],
             picks: [[0; LANES]; PICKS],
-            passed: [[0; LANES]; INSTANTS],
+            passed: [[0; LANES]; INSTANTS + 1],
             lens: [0; LANES],
             corners: [[0; LANES]; 2],
             flags: [0; LANES],
         }
     }
 
-    /// Hands over the place and the segment of each of a page's first `slots` tracks that has one, in order.
-    /// It starts to load the `next` page meanwhile.
+    /// Hands over the places and the segments of those of a page's first `slots` tracks that have one, some at a
+    /// time and in order. It starts to load the `next` page meanwhile.
     #[inline(always)]
-    pub fn each_segment<S: Simd>(
+    pub fn each_run<S: Simd>(
         &mut self,
         simd: S,
         (page, slots, next): (&Page, usize, Option<&Page>),
         (rule, window): (&Rule, &Window),
-        mut each: impl FnMut(usize, Segment),
+        mut each: impl FnMut(&[u32], &[Segment]),
     ) {
-        let radius_m = rule.settings.radius_m;
         let base_ms = (page.base_ms - window.instants.end_ms()).clamp(-FAR_MS, FAR_MS) as i32;
         // Just after each instant, and then the view's start.
         let bounds = std::array::from_fn(|at| {
-            let bound_ms = window.instants.0.get(at).map_or(window.view_from_ms, |it| it + 1);
-            rule.stamps_before(bound_ms, page.base_ms).min(NARROW_STAMP_END.into()) as u32
+            let bound_ms = window.instants.0.get(at).map_or(Millis::MIN, |it| it + 1);
+            let bound = rule.stamps_before(bound_ms.max(window.view_from_ms), page.base_ms);
+            bound.min(NARROW_STAMP_END.into()) as u32
         });
+        let mut next = Preload::new(next.unwrap_or(page));
         for first in (0..slots.min(PAGE_SLOTS)).step_by(LANES) {
-            self.load(simd, (page, first, next), (rule, window), &bounds);
+            self.load(simd, (page, first, &mut next), (rule, window), &bounds);
             self.pick(rule, window, base_ms);
-            let out = self.columns(rule, window, base_ms);
-            for lane in 0..LANES {
-                let point = |at: usize| Point { lat_e7: out[at][lane], lon_e7: out[at + 1][lane] };
-                if self.flags[lane] == 0 {
-                    let slack = [out[6][lane] as u16, out[7][lane] as u16, out[8][lane] as u16];
-                    each(
-                        first + lane,
-                        Segment { ends: [point(0), point(2)], mean: point(4), slack, jumps: 0 },
-                    );
-                } else if self.flags[lane] & UNUSUAL != 0
+            let mut segments = self.segments(rule, window, base_ms);
+            let (mut places, mut count) = ([0; LANES], 0);
+            for (lane, mut flags) in self.flags.into_iter().enumerate() {
+                if flags & UNUSUAL != 0
                     && let Some(segment) = page.fixes(first + lane, rule).segment(window)
                 {
-                    each(first + lane, segment.allowing_for_noise(radius_m));
+                    (segments[lane], flags) =
+                        (segment.allowing_for_noise(rule.settings.radius_m), 0);
                 }
+                places[count % LANES] = (first + lane) as u32;
+                segments[count % LANES] = segments[lane];
+                count += usize::from(flags == 0);
             }
+            each(&places[..count], &segments[..count]);
         }
     }
 
@@ -121,60 +120,66 @@ impl Lanes {
     fn load<S: Simd>(
         &mut self,
         simd: S,
-        (page, first, next): (&Page, usize, Option<&Page>),
+        (page, first, next): (&Page, usize, &mut Preload),
         (rule, window): (&Rule, &Window),
-        bounds: &[u32; 8],
+        bounds: &[u32; INSTANTS + 1],
     ) {
+        next.step_places(first..first + LANES);
         let highest = bounds.iter().copied().fold(0, u32::max);
-        for (lane, track) in page.tracks[first..first + LANES].iter().enumerate() {
-            let place = first + lane;
-            if let Some(next) = next {
-                next.prefetch_share(place);
-            }
-            let (mut len, mut is_usual) =
-                (track.len as usize, !track.form.is_wide() & page.is_smooth(place, window));
-            if window.hides && is_usual {
-                match page.fixes(place, rule).visible(window) {
-                    Some(visible) => len = visible.len(),
-                    None => is_usual = false,
-                }
-            }
-            let words = &page.words[track.start as usize..];
-            let fixes = &words[WORDS_BEFORE..];
-            if (len <= RUN) | (stamp_of(fixes[RUN - 1]) >= highest) {
-                let count_below = counter(simd, fixes, len);
-                self.fill(
-                    lane,
-                    (words, len),
-                    #[inline(always)]
-                    |at| count_below(bounds[at]),
-                );
-            } else {
-                let mut counts = [0; INSTANTS + 1];
-                for done in (0..len).step_by(RUN).take_while(|&at| stamp_of(fixes[at]) < highest) {
-                    let count_below = counter(simd, &fixes[done..], len - done);
-                    for at in 0..counts.len() {
-                        counts[at] += count_below(bounds[at]);
-                    }
-                }
-                self.fill(lane, (words, len), |at| counts[at]);
-            }
+        let tracks: &[_; LANES] =
+            page.places.tracks[first..].first_chunk().expect("lanes fill a page");
+        for (lane, track) in tracks.iter().enumerate() {
             [self.corners[0][lane], self.corners[1][lane]] = track.form.corner_e7();
+            self.lens[lane] = track.len.into();
+            let is_usual = !track.form.is_wide() & page.is_smooth(first + lane, window);
             self.flags[lane] = if is_usual { 0 } else { UNUSUAL };
+        }
+        for lane in (0..LANES).filter(|_| window.hides) {
+            match page.fixes(first + lane, rule).visible(window) {
+                Some(visible) if self.flags[lane] == 0 => self.lens[lane] = visible.len() as i32,
+                _ => self.flags[lane] = UNUSUAL,
+            }
+        }
+        for (lane, track) in tracks.iter().enumerate() {
+            next.step(3);
+            let (words, len) = (&page.words[track.start as usize..], self.lens[lane] as usize);
+            let near: &[u64; RUN + 4] = words.first_chunk().expect("words follow");
+            let run: &[u64; RUN] = near[WORDS_BEFORE..].first_chunk().expect("it is longer");
+            if (len <= RUN) | (stamp_of(run[RUN - 1]) >= highest) {
+                let count_below = counter(simd, run, len);
+                for at in 0..=INSTANTS {
+                    self.note(lane, at, near, count_below(bounds[at]));
+                }
+                continue;
+            }
+            let (fixes, mut counts) = (&words[WORDS_BEFORE..], [0; INSTANTS + 1]);
+            for done in (0..len).step_by(RUN).take_while(|&at| stamp_of(fixes[at]) < highest) {
+                let run = fixes[done..].first_chunk().expect("words follow");
+                let count_below = counter(simd, run, len - done);
+                for at in 0..=INSTANTS {
+                    counts[at] += count_below(bounds[at]);
+                }
+            }
+            for at in 0..=INSTANTS {
+                self.note(lane, at, words, counts[at]);
+            }
+        }
+        let [passed @ .., before_view] = &mut self.passed;
+        for counts in passed.iter_mut().chain([&mut self.lens]) {
+            for lane in 0..LANES {
+                counts[lane] -= before_view[lane];
+            }
         }
     }
 
-    /// `count` gives how many of the track's `len` fixes are below each bound.
+    /// Notes how many of a track's fixes are below a bound. Its words start [`WORDS_BEFORE`] before it.
     #[inline(always)]
-    fn fill(&mut self, lane: usize, (words, len): (&[u64], usize), count: impl Fn(usize) -> usize) {
-        let before_view = count(INSTANTS);
-        for at in 0..INSTANTS {
-            let passed = count(at).max(before_view);
-            self.around[at][lane] =
-                *words[WORDS_BEFORE + passed - 2..].first_chunk().expect("words follow");
-            self.passed[at][lane] = (passed - before_view) as i32;
+    fn note(&mut self, lane: usize, bound: usize, words: &[u64], count: usize) {
+        self.passed[bound][lane] = count as i32;
+        if bound < INSTANTS {
+            let around = words[WORDS_BEFORE + count - 2..].first_chunk().expect("words follow");
+            self.around[bound][lane] = *around;
         }
-        self.lens[lane] = (len - before_view) as i32;
     }
 
     /// Does what `track::pick` does, unless a vehicle must be reckoned over more than one leg.
@@ -222,30 +227,30 @@ impl Lanes {
     }
 
     #[inline(always)]
-    fn columns(&self, rule: &Rule, window: &Window, base_ms: i32) -> [[i32; LANES]; 9] {
-        let (mut out, after_ms) = ([[0; LANES]; 9], window.instants.after_end_ms());
-        let radius_m = rule.settings.radius_m;
+    fn segments(&self, rule: &Rule, window: &Window, base_ms: i32) -> [Segment; LANES] {
+        let from_base = |after_end_ms| Corner::time_ms(after_end_ms - f64::from(base_ms));
+        let instants_ms = window.instants.after_end_ms().map(from_base);
+        let (radius_m, mut columns) = (rule.settings.radius_m, [[0_u64; LANES]; 4]);
         for lane in 0..LANES {
-            let corner = Spot::new(
-                base_ms,
-                Point { lat_e7: self.corners[0][lane], lon_e7: self.corners[1][lane] },
-            );
-            let Segment { ends: [start, end], mean, slack, .. } = segment_of(
+            let corner = Point { lat_e7: self.corners[0][lane], lon_e7: self.corners[1][lane] };
+            let segment = segment_of(
                 radius_m,
-                after_ms,
+                instants_ms,
+                Corner(corner),
                 #[inline(always)]
                 |pick| {
                     let [stamp, north, east] = fields(self.picks[pick][lane]);
-                    corner.plus([stamp >> rule.lead_bits, north, east])
+                    Spot::from_corner([stamp >> rule.lead_bits, north, east])
                 },
-            )
-            .allowing_for_noise(radius_m);
-            [out[0][lane], out[1][lane]] = [start.lat_e7, start.lon_e7];
-            [out[2][lane], out[3][lane]] = [end.lat_e7, end.lon_e7];
-            [out[4][lane], out[5][lane]] = [mean.lat_e7, mean.lon_e7];
-            [out[6][lane], out[7][lane], out[8][lane]] =
-                [slack[0].into(), slack[1].into(), slack[2].into()];
+            );
+            // Whole words by column are what the compiler can store from vectors.
+            [columns[0][lane], columns[1][lane], columns[2][lane], columns[3][lane]] =
+                bytemuck::cast(segment.allowing_for_noise(radius_m));
         }
-        out
+        let mut rows = [[0; 4]; LANES];
+        for lane in 0..LANES {
+            rows[lane] = [columns[0][lane], columns[1][lane], columns[2][lane], columns[3][lane]];
+        }
+        bytemuck::cast(rows)
     }
 }

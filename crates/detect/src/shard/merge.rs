@@ -1,20 +1,25 @@
-//! Writing a page afresh, less its expired fixes and plus its new ones.
+//! Putting new fixes in a page's tracks.
 //!
-//! A fix that is stored by itself misses the cache several times. A merge reads the page once in sequence,
-//! and does all else within the cache, so it pays to gather a slice's fixes first. See `journal/the-store.md`.
+//! A fix that is stored by itself misses the cache several times. A merge takes them in the order of their slots,
+//! so it pays to gather a slice's fixes first. The first merge of a slice [repacks](super::repack) each page,
+//! and a later one with few fixes uses the room that this has left. See `journal/the-store.md`.
+
+use std::cmp::Reverse;
 
 use convoy_core::Millis;
-use fearless_simd::{Level, dispatch, prelude::*, u64x8};
+use convoy_core::prefetch::prefetch_far;
+use fearless_simd::{Level, dispatch, prelude::*};
 
-use super::fixes::{Rule, Stored};
-use super::form::{Form, NARROW_STAMP_END, STAMP_SHIFT, Stamped, fields, stamp_of};
-use super::page::{PAGE_SLOTS, Page, Track, WORDS_AFTER, WORDS_BEFORE};
+use super::fixes::Rule;
+use super::form::{Form, STAMP_SHIFT, Stamped, fields, stamp_of};
+use super::history::set_bits;
+use super::page::{PAGE_SLOTS, Page, Places, Preload, Track, WORDS_AFTER, WORDS_BEFORE};
+use super::repack::Repack;
 use crate::track::{self, Step};
 
-/// A track is copied in runs of so many words, whatever its length. The next overwrites the excess.
-const RUN_WORDS: usize = 32;
-/// So many triples are tested together.
-const TRIPLES: usize = 64;
+/// So many triples wait for their test at most, and so many are tested at once.
+const TRIPLES: usize = 128;
+const LANES: usize = 32;
 
 /// A new fix, stamped from the floor.
 #[derive(Clone, Copy, Default)]
@@ -24,56 +29,46 @@ pub struct Arrival {
     pub number: u32,
     /// Its place among the slots that are merged together.
     pub place: u16,
-    /// How many slices after the floor's it lies, or any number that is too large for [`Track::heard`].
+    /// How many slices after the floor's it lies, or any number that is too large for a bit of [`Page::heard_from`].
     pub slice: u16,
+    /// How long after its epoch's close it was received.
+    pub after_close_ms: u16,
 }
 
-/// Three narrow fixes in a row that have yet to be tested for smoothness, by column.
+impl Arrival {
+    #[inline(always)]
+    pub fn place_in_page(&self) -> usize {
+        usize::from(self.place) % PAGE_SLOTS
+    }
+
+    #[inline(always)]
+    fn slice_bit(&self) -> u32 {
+        1_u32.unbounded_shl(self.slice.into())
+    }
+}
+
+/// An arrival that is not simply appended.
+#[derive(Clone, Copy)]
+struct Insert {
+    fix: Stamped,
+    number: u32,
+    /// How many of its track's stored fixes are earlier.
+    at: u32,
+}
+
+/// Three narrow fixes in a row that have yet to be tested, by column.
 struct Triples {
     words: [[u64; TRIPLES]; 3],
-    /// Each one's place, and the form that its track had.
-    owners: [(u8, Form); TRIPLES],
+    /// Those of their tracks, which must keep their forms meanwhile.
+    places: [u8; TRIPLES],
     len: usize,
 }
 
 impl Triples {
     #[inline(always)]
-    fn push(&mut self, [a, b, c]: [u64; 3], place: usize, form: Form) {
-        let at = self.len % TRIPLES;
+    fn set(&mut self, at: usize, [a, b, c]: [u64; 3], place: usize) {
         [self.words[0][at], self.words[1][at], self.words[2][at]] = [a, b, c];
-        self.owners[at] = (place as u8, form);
-        self.len += 1;
-    }
-
-    /// Whether it may lack room for those of one more fix.
-    #[inline(always)]
-    fn is_full(&self) -> bool {
-        self.len + 3 > TRIPLES
-    }
-
-    /// Marks the tracks that turn out rough.
-    #[inline(always)]
-    fn drain(&mut self, rule: &Rule, tracks: &mut [Track; PAGE_SLOTS]) {
-        let step = |from: u64, to: u64| -> Step {
-            let (mut from, mut to) = (fields(from), fields(to));
-            from[0] >>= rule.lead_bits;
-            to[0] >>= rule.lead_bits;
-            [0, 1, 2].map(|at| f64::from(to[at].wrapping_sub(from[at]) as i32))
-        };
-        let ([a, b, c], mut doubtful) = (&self.words, 0_u64);
-        for at in 0..TRIPLES {
-            let steps = [step(a[at], b[at]), step(b[at], c[at])];
-            doubtful |= u64::from(!track::is_plainly_smooth(&rule.strictest, steps)) << at;
-        }
-        doubtful &= !u64::MAX.unbounded_shl(std::mem::take(&mut self.len) as u32);
-        while doubtful != 0 {
-            let at = doubtful.trailing_zeros() as usize;
-            doubtful &= doubtful - 1;
-            let (place, form) = self.owners[at];
-            let from = rule.smooth_from(Some(form.read(a[at])), form.read(b[at]), form.read(c[at]));
-            let track = &mut tracks[usize::from(place)];
-            track.smooth_from = track.smooth_from.max(from);
-        }
+        self.places[at] = place as u8;
     }
 }
 
@@ -81,14 +76,16 @@ impl Triples {
 pub struct Merge<'a> {
     level: Level,
     rule: &'a Rule,
-    floor_ms: Millis,
+    repack: Repack<'a>,
     /// A fix bears on no smooth track's segment if the two before it have at least this stamp.
     horizon: u64,
-    /// The page as it is being written.
-    words: Vec<u64>,
     triples: Triples,
-    /// For each place of the last page, whether it got a fix that may bear on a smooth track's segment.
-    pub bearing: [bool; PAGE_SLOTS],
+    /// One track's, the latest first.
+    inserts: Vec<Insert>,
+    /// A track whose form changes.
+    unpacked: Vec<Stamped>,
+    /// The places of the last page that got a fix that may bear on a smooth track's segment. Some may repeat.
+    pub bearing: Vec<u8>,
     /// The numbers of the arrivals whose vehicles had a fix for their time already.
     pub repeats: Vec<u32>,
 }
@@ -96,230 +93,265 @@ pub struct Merge<'a> {
 impl<'a> Merge<'a> {
     /// `horizon_ms` is [`track::Instants::horizon_ms`] of the next slice.
     pub fn new(level: Level, rule: &'a Rule, floor_ms: Millis, horizon_ms: Millis) -> Self {
-        let owners = [(0, Form::default()); TRIPLES];
         Self {
             level,
             rule,
-            floor_ms,
+            repack: Repack::new(rule, floor_ms),
             horizon: rule.stamps_before(horizon_ms + 1, floor_ms),
-            words: Vec::new(),
-            triples: Triples { words: [[0; TRIPLES]; 3], owners, len: 0 },
-            bearing: [false; PAGE_SLOTS],
+            triples: Triples { words: [[0; TRIPLES]; 3], places: [0; TRIPLES], len: 0 },
+            inserts: Vec::new(),
+            unpacked: Vec::new(),
+            bearing: Vec::new(),
             repeats: Vec::new(),
         }
     }
 
+    /// Has it leave room for the fixes of a few more seconds.
+    pub fn leave_spare(&mut self) {
+        self.repack.leaves_spare = true;
+    }
+
     /// `arrivals` are by place, and `bounds` says where each place's start in some list, and the last's end.
-    /// Of two fixes with one time, the earlier in the list stays. It starts to load the `next` page meanwhile.
-    pub fn rewrite(
+    /// Of two fixes with one time, the earlier in the list stays. It may start to load the `next` page meanwhile.
+    pub fn add_to(
         &mut self,
         page: &mut Page,
         arrivals: (&[Arrival], &[u32; PAGE_SLOTS + 1]),
         next: Option<&Page>,
     ) {
-        dispatch!(self.level, simd => self.rewrite_with(simd, page, arrivals, next));
+        dispatch!(self.level, simd => self.add_with(simd, page, arrivals, next));
     }
 
     #[inline(always)]
-    fn rewrite_with<S: Simd>(
+    fn add_with<S: Simd>(
         &mut self,
         simd: S,
         page: &mut Page,
-        (arrivals, bounds): (&[Arrival], &[u32; PAGE_SLOTS + 1]),
+        (mut arrivals, bounds): (&[Arrival], &[u32; PAGE_SLOTS + 1]),
         next: Option<&Page>,
     ) {
-        assert!(page.base_ms <= self.floor_ms, "the floor never sinks");
-        let room = page.words.len() + arrivals.len();
-        if self.words.len() < room {
-            self.words.resize(room + room / 4, 0);
-        }
-        let mut len = self.copy_unexpired(simd, page, bounds, next);
-        self.bearing = [false; PAGE_SLOTS];
-        let has_expired = page.base_ms < self.floor_ms;
-        if has_expired {
-            self.expire_wide(page);
-        }
-        page.base_ms = self.floor_ms;
-        for arrival in arrivals {
-            self.add(page, arrival);
-            if self.triples.is_full() {
-                self.triples.drain(self.rule, &mut page.tracks);
+        let mut next = if self.repack.is_due(page, arrivals.len()) {
+            let mut next = Preload::new(next.unwrap_or(page));
+            self.repack.run(simd, page, bounds, &mut next);
+            next
+        } else {
+            prefetch_ends(page, arrivals);
+            Preload::done(page)
+        };
+        page.room = page.room.saturating_sub(arrivals.len());
+        self.bearing.clear();
+        while !arrivals.is_empty() {
+            arrivals = &arrivals[self.append(page, arrivals, &mut next)..];
+            if self.triples.len == TRIPLES {
+                self.test_triples(page);
+            } else if let Some(unusual) = arrivals.first() {
+                // Once a new track has two fixes, the rest are likely to be appended.
+                let is_new = page.fixes(unusual.place_in_page(), self.rule).len() < 2;
+                let own = arrivals.iter().take_while(|it| it.place == unusual.place);
+                let count = own.take(if is_new { 2 } else { usize::MAX }).count();
+                self.insert(page, &arrivals[..count]);
+                arrivals = &arrivals[count..];
             }
         }
-        self.triples.drain(self.rule, &mut page.tracks);
-        if has_expired {
-            len = self.narrow_again(page, len);
-        }
-        let len = WORDS_BEFORE + len + WORDS_AFTER;
-        if !(len..len + len / 12).contains(&page.words.capacity()) {
-            page.words = Vec::with_capacity(len + len / 32);
-        }
-        page.words.clear();
-        page.words.extend_from_slice(&self.words[..len]);
+        self.test_triples(page);
     }
 
-    /// Copies what stays of each narrow track, with room for its new fixes. Returns the words that they take.
+    /// Stores fixes until the triples are full, and says how many. It stops at one that is out of order, is among
+    /// a track's first two, or lacks room in its form or its page.
     #[inline(always)]
-    fn copy_unexpired<S: Simd>(
-        &mut self,
-        simd: S,
-        page: &mut Page,
-        bounds: &[u32; PAGE_SLOTS + 1],
-        next: Option<&Page>,
-    ) -> usize {
-        let Self { rule, floor_ms, .. } = *self;
-        let slices = rule.settings.slice_of(floor_ms) - rule.settings.slice_of(page.base_ms);
-        let slices = u32::try_from(slices).unwrap_or(u32::MAX);
-        let shift_ms = u32::try_from(floor_ms - page.base_ms).unwrap_or(u32::MAX);
-        let mut floor = rule.stamps_before(floor_ms, page.base_ms);
-        if floor >= NARROW_STAMP_END.into() {
-            page.tracks.iter_mut().for_each(|track| track.len = 0);
-            floor = 0;
-        }
-        let (floor, old) = (floor << STAMP_SHIFT, &page.words[WORDS_BEFORE..]);
-        let (new, mut len) = (&mut self.words[WORDS_BEFORE..], 0);
-        for (place, track) in page.tracks.iter_mut().enumerate() {
-            if let Some(next) = next {
-                next.prefetch_share(place);
-            }
-            let (start, end) = (track.start as usize, (track.start + track.len) as usize);
-            let first: &[u64; 16] = old[start..].first_chunk().expect("words follow");
-            let are_old = u64x8::from_slice(simd, &first[..8]).simd_lt(floor).to_bitmask()
-                | u64x8::from_slice(simd, &first[8..]).simd_lt(floor).to_bitmask() << 8;
-            let mut expired = are_old.trailing_ones() as usize;
-            if expired == first.len() {
-                expired = old[start..end].partition_point(|&word| word < floor);
-            }
-            let from = end.min(start + expired);
-            let mut done = 0;
-            loop {
-                let source: &[u64; RUN_WORDS] =
-                    old[from + done..].first_chunk().expect("words follow");
-                let target: &mut [u64; RUN_WORDS] =
-                    new[len + done..].first_chunk_mut().expect("it has room");
-                for at in (0..RUN_WORDS).step_by(8) {
-                    let words = u64x8::from_slice(simd, &source[at..at + 8]) - floor;
-                    words.store_slice(&mut target[at..at + 8]);
-                }
-                done += RUN_WORDS;
-                if from + done >= end {
-                    break;
-                }
-            }
-            (track.start, track.len) = (len as u32, (end - from) as u32);
-            track.smooth_from = track.smooth_from.saturating_sub(shift_ms);
-            track.heard = track.heard.unbounded_shr(slices);
-            len += end - from + (bounds[place + 1] - bounds[place]) as usize;
-        }
-        len
-    }
-
-    fn expire_wide(&self, page: &mut Page) {
-        let floor = self.rule.stamps_before(self.floor_ms, page.base_ms);
-        for fixes in page.wide.values_mut() {
-            fixes.drain(..Stored::Wide(fixes).count_below(floor));
-            fixes.iter_mut().for_each(|fix| fix.stamp -= floor as u32);
-        }
-    }
-
-    /// Writes the wide tracks that now fit the narrow form after the others' `len` words. Returns the new length.
-    fn narrow_again(&mut self, page: &mut Page, mut len: usize) -> usize {
-        page.wide.retain(|&place, fixes| {
-            let form = if fixes.is_empty() {
-                Form::default()
-            } else {
-                Form::fitting(fixes.iter().copied())
+    fn append(&mut self, page: &mut Page, arrivals: &[Arrival], next: &mut Preload) -> usize {
+        let (Places { tracks, heard }, words) = (&mut *page.places, &mut page.words[..]);
+        let last_end = words.len() - WORDS_BEFORE - WORDS_AFTER;
+        let time_bits = u64::MAX << (STAMP_SHIFT + self.rule.lead_bits);
+        let (first, mut at) = (self.triples.len, self.triples.len);
+        for arrival in arrivals.iter().take(TRIPLES - first) {
+            next.step(1);
+            let place = arrival.place_in_page();
+            let room_end = tracks.get(place + 1).map_or(last_end, |it| it.start as usize);
+            let (end, track) = (tracks[place].end(), &mut tracks[place]);
+            let Some(word) = track.form.write(arrival.fix) else { break };
+            let Some([a, b, c]) = words.get_mut(WORDS_BEFORE + end - 2..=WORDS_BEFORE + end) else {
+                unreachable!("words follow each track")
             };
-            if form.is_wide() {
-                fixes.shrink_to(fixes.len() + fixes.len() / 4);
-                return true;
+            if word & time_bits <= *b || end >= room_end || !(2..u16::MAX).contains(&track.len) {
+                break;
             }
-            let track = &mut page.tracks[place];
-            (track.start, track.len, track.form) = (len as u32, fixes.len() as u32, form);
-            len += fixes.len();
-            self.words.resize(self.words.len().max(WORDS_BEFORE + len + WORDS_AFTER), 0);
-            write_all(form, fixes, &mut self.words[WORDS_BEFORE + track.start as usize..]);
-            false
-        });
-        len
+            (*c, track.len) = (word, track.len + 1);
+            heard[place] |= arrival.slice_bit();
+            self.triples.set(at % TRIPLES, [*a, *b, word], place);
+            at += 1;
+        }
+        self.triples.len = at;
+        at - first
     }
 
+    /// Marks the tracks that turn out rough, and notes those whose new fixes are early enough to bear on a segment.
     #[inline(always)]
-    fn add(&mut self, page: &mut Page, arrival: &Arrival) {
-        let place = usize::from(arrival.place) % PAGE_SLOTS;
-        let track = &mut page.tracks[place];
-        track.heard |= 1_u32.unbounded_shl(arrival.slice.into());
-        let end = (track.start + track.len) as usize;
-        let [a, b, c] =
-            self.words[WORDS_BEFORE + end - 2..].first_chunk_mut().expect("it has room");
-        let is_latest = self.rule.offset_ms(arrival.fix.stamp) > self.rule.offset_ms(stamp_of(*b));
-        match track.form.write(arrival.fix) {
-            Some(word) if is_latest & (track.len >= 2) => {
-                (*c, track.len) = (word, track.len + 1);
-                self.triples.push([*a, *b, word], place, track.form);
-                self.bearing[place] |= u64::from(stamp_of(*a)) < self.horizon;
+    fn test_triples(&mut self, page: &mut Page) {
+        let len = std::mem::take(&mut self.triples.len);
+        let (rule, Triples { words: [a, b, c], places, .. }) = (self.rule, &self.triples);
+        let step = |from: u64, to: u64| -> Step {
+            let (mut from, mut to) = (fields(from), fields(to));
+            from[0] >>= rule.lead_bits;
+            to[0] >>= rule.lead_bits;
+            [0, 1, 2].map(|at| f64::from(to[at].wrapping_sub(from[at]) as i32))
+        };
+        for first in (0..len.min(TRIPLES)).step_by(LANES) {
+            let (mut doubtful, mut bearing) = (0_u64, 0_u64);
+            for lane in 0..LANES {
+                let at = first / LANES % (TRIPLES / LANES) * LANES + lane;
+                let steps = [step(a[at], b[at]), step(b[at], c[at])];
+                doubtful |= u64::from(!track::is_plainly_smooth(&rule.strictest, steps)) << lane;
+                bearing |= u64::from(u64::from(stamp_of(a[at])) < self.horizon) << lane;
             }
-            _ => self.insert(page, place, arrival),
+            let filled = !u64::MAX.unbounded_shl((len - first) as u32);
+            for at in set_bits(doubtful & filled).map(|lane| first + lane) {
+                let track = &mut page.places.tracks[usize::from(places[at])];
+                let [a, b, c] = [a[at], b[at], c[at]].map(|word| track.form.read(word));
+                track.note_rough_before(rule.smooth_from(Some(a), b, c));
+            }
+            for lane in set_bits(bearing & filled) {
+                self.bearing.push(places[first + lane]);
+            }
         }
     }
 
-    /// For a fix that is out of order, among a track's first two, or beyond its narrow form.
-    #[inline(never)]
-    fn insert(&mut self, page: &mut Page, place: usize, arrival: &Arrival) {
-        let (rule, new, track) = (self.rule, arrival.fix, &mut page.tracks[place]);
-        let (len, offset_ms) = (track.len as usize, rule.offset_ms(new.stamp));
-        let words = &mut self.words[WORDS_BEFORE + track.start as usize..][..=len];
-        let stored = if track.form.is_wide() {
-            Stored::Wide(&page.wide[&place])
-        } else {
-            Stored::Narrow(track.form, &words[..len])
-        };
-        let at = stored.count_below(rule.stamp(offset_ms, 0).into());
-        if at < stored.len() && rule.offset_ms(stored.get(at).stamp) == offset_ms {
-            return self.repeats.push(arrival.number);
+    /// Stores any fixes of one track. A backlog brings many, and often the newest first.
+    #[inline(always)]
+    fn insert(&mut self, page: &mut Page, arrivals: &[Arrival]) {
+        let place = arrivals[0].place_in_page();
+        if !self.find_indexes(page, place, arrivals) {
+            return;
         }
-        self.bearing[place] |= at < 2 || u64::from(stored.get(at - 2).stamp) < self.horizon;
-        let tested = at.max(1)..(at + 3).min(stored.len() + 1);
-        if let Some(word) = track.form.write(new) {
-            words.copy_within(at..len, at + 1);
-            words[at] = word;
-        } else if track.form.is_wide() {
-            let fixes = page.wide.get_mut(&place).expect("it is wide");
-            if fixes.len() == fixes.capacity() {
-                fixes.reserve_exact(fixes.len() / 8 + 2);
+        if !self.insert_narrow(page, place) {
+            self.test_triples(page);
+            self.insert_unpacked(page, place);
+        }
+        self.test_inserts(page, place);
+    }
+
+    /// Fills [`Self::inserts`], but for the repeats. It says whether there are any others.
+    #[inline(always)]
+    fn find_indexes(&mut self, page: &mut Page, place: usize, arrivals: &[Arrival]) -> bool {
+        let Self { rule, inserts, repeats, .. } = self;
+        let offset_ms = |fix: Stamped| rule.offset_ms(fix.stamp);
+        inserts.clear();
+        for arrival in arrivals {
+            page.places.heard[place] |= arrival.slice_bit();
+            inserts.push(Insert { fix: arrival.fix, number: arrival.number, at: 0 });
+        }
+        if inserts.len() > 1 {
+            inserts.sort_by_key(|insert| Reverse(offset_ms(insert.fix)));
+        }
+        // They are timely, and so belong near the track's end.
+        let stored = page.fixes(place, rule).stored;
+        let (mut at, mut kept, mut later_ms) = (stored.len(), 0, None);
+        for index in 0..inserts.len() {
+            let Insert { fix, number, .. } = inserts[index];
+            while at > 0 && rule.offset_ms(stored.stamp(at - 1)) >= offset_ms(fix) {
+                at -= 1;
+                later_ms = Some(rule.offset_ms(stored.stamp(at)));
             }
-            fixes.insert(at, new);
-        } else {
-            let mut fixes = Vec::with_capacity(len + 1);
-            fixes.extend((0..len).map(|at| stored.get(at)));
-            fixes.insert(at, new);
-            track.form = Form::fitting(fixes.iter().copied());
-            if track.form.is_wide() {
-                page.wide.insert(place, fixes);
+            if later_ms.replace(offset_ms(fix)) == Some(offset_ms(fix)) {
+                repeats.push(number);
             } else {
-                write_all(track.form, &fixes, words);
+                inserts[kept] = Insert { fix, number, at: at as u32 };
+                kept += 1;
             }
         }
-        let stored = if track.form.is_wide() {
-            track.len = 0;
-            Stored::Wide(&page.wide[&place])
-        } else {
-            track.len += 1;
-            Stored::Narrow(track.form, words)
-        };
-        for last in tested {
-            match stored {
-                Stored::Narrow(form, words) if last >= 2 => {
-                    self.triples.push([words[last - 2], words[last - 1], words[last]], place, form);
-                }
-                _ => track.smooth_from = track.smooth_from.max(stored.smooth_from(rule, last)),
+        inserts.truncate(kept);
+        let Some(at) = inserts.last().map(|earliest| earliest.at as usize) else { return false };
+        if at < 2 || u64::from(stored.stamp(at - 2)) < self.horizon {
+            self.bearing.push(place as u8);
+        }
+        true
+    }
+
+    /// Stores the inserts in the form that their track has, if that is narrow and they all fit.
+    #[inline(always)]
+    fn insert_narrow(&self, page: &mut Page, place: usize) -> bool {
+        let Track { start, len, form, .. } = page.places.tracks[place];
+        let all_fit = self.inserts.iter().all(|insert| form.write(insert.fix).is_some());
+        let new_len = u16::try_from(usize::from(len) + self.inserts.len());
+        let Some(new_len) = new_len.ok().filter(|_| all_fit) else { return false };
+        page.make_room(place, self.inserts.len());
+        let words = &mut page.words[WORDS_BEFORE + start as usize..][..new_len.into()];
+        interleave(words, &self.inserts, |fix| form.write(fix).expect("it fits"));
+        page.places.tracks[place].len = new_len;
+        true
+    }
+
+    /// Stores the inserts in a wide track, or in one that needs another form.
+    fn insert_unpacked(&mut self, page: &mut Page, place: usize) {
+        if let Some(fixes) = page.wide.get_mut(&place) {
+            if fixes.len() + self.inserts.len() > fixes.capacity() {
+                fixes.reserve_exact(self.inserts.len() + fixes.len() / 8 + 1);
             }
+            fixes.resize(fixes.len() + self.inserts.len(), Stamped::default());
+            return interleave(fixes, &self.inserts, |fix| fix);
+        }
+        let (stored, fixes) = (page.fixes(place, self.rule).stored, &mut self.unpacked);
+        fixes.clear();
+        fixes.extend((0..stored.len()).map(|at| stored.get(at)));
+        fixes.resize(fixes.len() + self.inserts.len(), Stamped::default());
+        interleave(fixes, &self.inserts, |fix| fix);
+        if !page.try_narrow(place, fixes) {
+            let track = &mut page.places.tracks[place];
+            (track.len, track.form) = (0, Form::WIDE);
+            page.wide.insert(place, fixes.clone());
+        }
+    }
+
+    /// Has each insert tested for smoothness with the two fixes before it, and so the two after it.
+    #[inline(always)]
+    fn test_inserts(&mut self, page: &mut Page, place: usize) {
+        let (track, len) = (page.places.tracks[place], page.fixes(place, self.rule).len());
+        let mut untested = len;
+        for index in 0..self.inserts.len() {
+            let at = self.inserts[index].at as usize + self.inserts.len() - 1 - index;
+            for last in at.max(1)..untested.min(at + 3) {
+                if track.form.is_wide() || last < 2 {
+                    let from = page.fixes(place, self.rule).stored.smooth_from(self.rule, last);
+                    page.places.tracks[place].note_rough_before(from);
+                    continue;
+                }
+                let triple =
+                    page.words[WORDS_BEFORE + track.start as usize + last - 2..].first_chunk();
+                self.triples.set(self.triples.len, *triple.expect("they are stored"), place);
+                self.triples.len += 1;
+                if self.triples.len == TRIPLES {
+                    self.test_triples(page);
+                }
+            }
+            untested = at;
         }
     }
 }
 
-fn write_all(form: Form, fixes: &[Stamped], words: &mut [u64]) {
-    for (word, &fix) in words.iter_mut().zip(fixes) {
-        *word = form.write(fix).expect("the form fits");
+/// Starts to load the ends of the tracks that get fixes.
+#[inline(always)]
+fn prefetch_ends(page: &Page, arrivals: &[Arrival]) {
+    for place in arrivals.iter().map(Arrival::place_in_page) {
+        prefetch_far(&raw const page.places.tracks[place]);
+        prefetch_far(&raw const page.places.heard[place]);
+    }
+    for place in arrivals.iter().map(Arrival::place_in_page) {
+        let end = page.words.as_ptr().wrapping_add(WORDS_BEFORE + page.places.tracks[place].end());
+        prefetch_far(end.wrapping_sub(2));
+        prefetch_far(end);
+    }
+}
+
+/// Puts new fixes among those of a track, at whose end there is just the room for them.
+#[inline(always)]
+fn interleave<T: Copy>(track: &mut [T], inserts: &[Insert], write: impl Fn(Stamped) -> T) {
+    let (mut unmoved, mut filled_from) = (track.len() - inserts.len(), track.len());
+    for insert in inserts {
+        while unmoved > insert.at as usize {
+            (unmoved, filled_from) = (unmoved - 1, filled_from - 1);
+            track[filled_from] = track[unmoved];
+        }
+        filled_from -= 1;
+        track[filled_from] = write(insert.fix);
     }
 }

@@ -10,10 +10,10 @@
 
 use bytes::Bytes;
 use convoy_core::{Alarms, Fix, FixBatch, Millis, Point, Slice, Verdict};
+use fearless_simd::dispatch;
 use serde::{Deserialize, Serialize};
 
-use super::fleet::{RUN, Slot};
-use super::ingest::take_run;
+use super::fleet::Slot;
 use super::{REPEAT_MS, Shard};
 use crate::blocks::{BLOCK_LEN, Column, get_block, put_block};
 
@@ -97,6 +97,7 @@ pub(super) struct Block<'a> {
 
 impl Block<'_> {
     /// Moves on to the next block, or to the first.
+    #[inline(always)]
     pub fn next(&mut self) -> Option<&Self> {
         let (left, bytes) = &mut self.rest;
         self.rows = Some(BLOCK_LEN.min(*left)).filter(|&rows| rows > 0)?;
@@ -108,9 +109,35 @@ impl Block<'_> {
         Some(self)
     }
 
+    /// The slots of the block that follows, and then zeros.
+    #[inline(always)]
+    pub fn coming_slots(&self) -> [Slot; BLOCK_LEN] {
+        let ((left, bytes), mut slots) = (self.rest, [0; BLOCK_LEN]);
+        if left > 0 {
+            get_block(&mut &bytes[1..], &mut slots[..BLOCK_LEN.min(left)]);
+        }
+        bytemuck::cast(slots)
+    }
+
+    #[inline(always)]
+    pub fn len(&self) -> usize {
+        self.rows.min(BLOCK_LEN)
+    }
+
+    #[inline(always)]
+    pub fn slot(&self, row: usize) -> Slot {
+        self.columns[0][row] as Slot
+    }
+
     #[inline(always)]
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
-        self.columns[0][..self.rows].iter().map(|&slot| slot as Slot)
+        self.columns[0][..self.len()].iter().map(|&slot| slot as Slot)
+    }
+
+    /// Whether none of its fixes has more than a time and a position.
+    #[inline(always)]
+    pub fn is_bare(&self) -> bool {
+        self.count == WITHOUT_MOTION
     }
 
     /// A row's time and position.
@@ -139,6 +166,8 @@ impl Block<'_> {
 /// Packs fixes as they come.
 struct Packer {
     columns: [Column; COLUMNS],
+    /// How many of them this block needs. The others are all -1.
+    count: usize,
     len: usize,
     from_ms: Millis,
     bytes: Vec<u8>,
@@ -146,15 +175,20 @@ struct Packer {
 
 impl Packer {
     /// A time that is weeks away is late or ahead by any reading, so it need not be exact.
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, slot: Slot, fix: &Fix) {
         let after_ms = (fix.time_ms - self.from_ms).clamp(i32::MIN.into(), i32::MAX.into());
-        let [speed, heading] = [fix.speed_cms, fix.heading_cdeg].map(|it| it.map_or(-1, i32::from));
-        let (Point { lat_e7, lon_e7 }, quiet) = (fix.point, !fix.alarms.bits());
-        let [low, high] = [quiet as i32, (quiet >> 32) as i32];
-        let row = [slot as i32, after_ms as i32, lat_e7, lon_e7, speed, heading, low, high];
-        for (column, value) in self.columns.iter_mut().zip(row) {
-            column[self.len % BLOCK_LEN] = value;
+        let (at, Point { lat_e7, lon_e7 }) = (self.len % BLOCK_LEN, fix.point);
+        let [slots, times, lats, lons, speeds, headings, lows, highs] = &mut self.columns;
+        (slots[at], times[at], lats[at], lons[at]) = (slot as i32, after_ms as i32, lat_e7, lon_e7);
+        if fix.speed_cms.is_some() | fix.heading_cdeg.is_some() {
+            speeds[at] = fix.speed_cms.map_or(-1, i32::from);
+            headings[at] = fix.heading_cdeg.map_or(-1, i32::from);
+            self.count = self.count.max(WITHOUT_ALARMS);
+        }
+        if fix.alarms.bits() != 0 {
+            let quiet = !fix.alarms.bits();
+            (lows[at], highs[at], self.count) = (quiet as i32, (quiet >> 32) as i32, COLUMNS);
         }
         self.len += 1;
         if self.len.is_multiple_of(BLOCK_LEN) {
@@ -162,12 +196,14 @@ impl Packer {
         }
     }
 
+    #[inline(always)]
     fn flush(&mut self, rows: usize) {
-        let is_empty = |column: &Column| column[..rows].iter().fold(-1, |all, it| all & it) == -1;
-        let suffices = |count: &usize| self.columns[*count..].iter().all(is_empty);
-        let count = [WITHOUT_MOTION, WITHOUT_ALARMS].into_iter().find(suffices).unwrap_or(COLUMNS);
+        let count = std::mem::replace(&mut self.count, WITHOUT_MOTION);
         self.bytes.push(count as u8);
-        self.columns[..count].iter().for_each(|column| put_block(&column[..rows], &mut self.bytes));
+        for column in &self.columns[..count] {
+            put_block(&column[..rows], &mut self.bytes);
+        }
+        self.columns[WITHOUT_MOTION..count].fill([-1; BLOCK_LEN]);
     }
 }
 
@@ -175,34 +211,40 @@ impl Shard {
     /// Packs the bytes of a [`FixBatch`] for an entry that follows all that this replica has
     /// applied, at the end of `entry`. It says which rows stay named, for [`PackedFixes::reorder`].
     pub fn pack(&self, batch: &[u8], entry: &mut Vec<u8>) -> Vec<usize> {
+        dispatch!(self.level, _simd => self.pack_with_vectors(batch, entry))
+    }
+
+    #[inline(always)]
+    fn pack_with_vectors(&self, batch: &[u8], entry: &mut Vec<u8>) -> Vec<usize> {
         let kept_from_ms = self.repeats_from_ms() + self.seals_max() * self.settings().slice_ms;
         let is_stable = !self.is_renumbered_since(self.sealed);
-        let is_kept = |&slot: &Slot| {
-            is_stable
-                && match &self.heads {
-                    Some(heads) => heads.reaches(slot, kept_from_ms),
-                    None => self.fleet.fixes(slot, &self.rule).reaches(kept_from_ms),
-                }
+        let reaches = |slot: Slot| match &self.heads {
+            Some(heads) => heads.reaches(slot, kept_from_ms),
+            None => self.fleet.fixes(slot, &self.rule).reaches(kept_from_ms),
         };
         let mut packer = Packer {
-            columns: [[0; BLOCK_LEN]; COLUMNS],
+            columns: [[-1; BLOCK_LEN]; COLUMNS],
+            count: WITHOUT_MOTION,
             len: 0,
             from_ms: self.settings().close_of(self.sealed),
             bytes: Vec::with_capacity(batch.len() / 2),
         };
         let (mut named, mut named_rows) = (FixBatch::default(), Vec::new());
-        let (mut rows, mut run) = (FixBatch::rows_of(batch), Vec::with_capacity(RUN));
-        while take_run(&mut rows, &mut run) {
-            let guesses = self.fleet.guess(run.iter().map(|row| row.0), self.heads.as_ref());
-            for ((vehicle, fix), guess) in run.iter().zip(guesses) {
-                if let Some(slot) = self.fleet.confirm(guess, vehicle).filter(is_kept) {
+        self.fleet.look_up_each(
+            batch,
+            #[inline(always)]
+            |vehicle, fix, slot| {
+                if let Some(slot) = slot
+                    && is_stable
+                    && (self.fleet.surely_reaches(slot, kept_from_ms) || reaches(slot))
+                {
                     packer.push(slot, fix);
                 } else {
                     named_rows.push(packer.len + named.len());
                     named.push(vehicle, fix).expect("a batch has been checked");
                 }
-            }
-        }
+            },
+        );
         if !packer.len.is_multiple_of(BLOCK_LEN) {
             packer.flush(packer.len % BLOCK_LEN);
         }

@@ -44,6 +44,7 @@ impl Shard {
                 number: 0,
                 place: place as u16,
                 slice,
+                after_close_ms: 0,
             }
         };
         self.reloaded.resize_with(self.slots().div_ceil(BUCKET_SLOTS), Vec::new);

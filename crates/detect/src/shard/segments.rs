@@ -161,14 +161,14 @@ impl Shard {
         let mut lanes = Lanes::new();
         for (number, page) in pages.iter().enumerate() {
             let (first, next) = (number * PAGE_SLOTS, pages.get(number + 1).map(|next| &**next));
-            lanes.each_segment(
+            lanes.each_run(
                 simd,
                 (page, self.slots() - first, next),
                 (&self.rule, &window),
                 #[inline(always)]
-                |place, segment| {
-                    keys.push(self.key_of((first + place) as Slot));
-                    segments.push(segment);
+                |places, found| {
+                    keys.extend(places.iter().map(|place| self.key_of(first as Slot + place)));
+                    segments.extend_from_slice(found);
                 },
             );
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use convoy_core::prefetch::{prefetch, prefetch_far};
+use convoy_core::prefetch::{prefetch, prefetch_far, prefetch_slice};
 use convoy_core::{Millis, Slice};
 
 use super::fixes::{Fixes, Rule};
@@ -31,25 +31,34 @@ impl Sorted {
     /// A counting sort.
     #[inline(always)]
     fn fill(&mut self, places: usize, arrivals: impl ExactSizeIterator<Item = Arrival> + Clone) {
-        self.bounds.clear();
-        self.bounds.resize(places + 1, 0);
-        if self.arrivals.len() < arrivals.len() {
-            self.arrivals.resize(arrivals.len() + arrivals.len() / 8, Arrival::default());
-        }
-        let (ends, sorted, mut total) = (&mut self.bounds[1..], &mut self.arrivals[..], 0);
+        self.bounds.resize(BUCKET_SLOTS + 1, 0);
+        self.bounds[..=places].fill(0);
+        self.arrivals.resize(arrivals.len(), Arrival::default());
+        let ends: &mut [u32; BUCKET_SLOTS] = self.bounds.last_chunk_mut().expect("it is longer");
+        let (sorted, mut total) = (&mut self.arrivals[..], 0);
         for (arrival, target) in arrivals.clone().zip(&*sorted) {
             // The last bucket's pages have pushed it out of the cache, and it is about to be written at random.
             prefetch_far(target);
-            ends[usize::from(arrival.place)] += 1;
+            ends[usize::from(arrival.place) % BUCKET_SLOTS] += 1;
         }
-        for count in &mut *ends {
+        for count in &mut ends[..places] {
             total += std::mem::replace(count, total);
         }
         for arrival in arrivals {
-            let end = &mut ends[usize::from(arrival.place)];
-            sorted[*end as usize] = arrival;
-            *end += 1;
+            let end = &mut ends[usize::from(arrival.place) % BUCKET_SLOTS];
+            let at = std::mem::replace(end, *end + 1);
+            sorted[at as usize] = arrival;
         }
+    }
+
+    /// All of them, but for those with some numbers. It must be filled again before any other use.
+    pub fn without(&mut self, numbers: &[u32]) -> &[Arrival] {
+        if !numbers.is_empty() {
+            let mut is_dropped = vec![false; self.arrivals.len()];
+            numbers.iter().for_each(|&number| is_dropped[number as usize] = true);
+            self.arrivals.retain(|arrival| !is_dropped[arrival.number as usize]);
+        }
+        &self.arrivals
     }
 
     /// Those of the bucket's page with this number, and their places' bounds.
@@ -87,8 +96,7 @@ impl Tracks {
     #[inline(always)]
     pub fn prefetch_place(&self, slot: Slot) {
         let page = &self.0[slot as usize / PAGE_SLOTS];
-        prefetch(&raw const page.words);
-        prefetch(&raw const page.tracks[slot as usize % PAGE_SLOTS]);
+        prefetch(&raw const page.places.tracks[slot as usize % PAGE_SLOTS]);
     }
 
     #[inline(always)]
@@ -96,11 +104,24 @@ impl Tracks {
         self.0[slot as usize / PAGE_SLOTS].prefetch_track(slot as usize % PAGE_SLOTS);
     }
 
-    /// Each slot, and for each of 32 slices from one on, a bit that is set only if it had a fix in that.
-    pub fn heard_from(&self, rule: &Rule, slice: Slice) -> impl Iterator<Item = (Slot, u32)> {
-        (0..).step_by(PAGE_SLOTS).zip(&self.0).flat_map(move |(first, page)| {
-            (first..).zip(page.tracks.iter().map(page.heard_from(rule, slice)))
-        })
+    /// The slots whose bits pass a test, which few are expected to. For each of 32 slices from one on, a slot has
+    /// a bit that is set only if it had a fix in that.
+    pub fn select_heard(&self, rule: &Rule, slice: Slice, test: impl Fn(u32) -> bool) -> Vec<Slot> {
+        const RUN: usize = 16;
+        let mut slots = Vec::new();
+        for (number, page) in self.0.iter().enumerate() {
+            self.0.get(number + 4).inspect(|later| prefetch(Arc::as_ptr(later)));
+            self.0.get(number + 2).inspect(|later| prefetch_slice(&later.places.heard));
+            let heard = page.heard_from(rule, slice);
+            let firsts = ((number * PAGE_SLOTS) as Slot..).step_by(RUN);
+            for (first, run) in firsts.zip(heard.as_chunks::<RUN>().0) {
+                // With no branch for each slot, this compiles to vector instructions.
+                if run.iter().fold(false, |any, &bits| any | test(bits)) {
+                    slots.extend((first..).zip(run).filter(|it| test(*it.1)).map(|it| it.0));
+                }
+            }
+        }
+        slots
     }
 
     /// Merges new fixes into the pages of a bucket that they are for. `merged` is told of each such page,
@@ -123,7 +144,7 @@ impl Tracks {
             }
             let (page, later) = self.0[first + number..].split_first_mut().expect("it is a page");
             let page = Arc::make_mut(page);
-            merge.rewrite(page, own, later.first().map(|next| &**next));
+            merge.add_to(page, own, later.first().map(|next| &**next));
             merged(merge, ((first + number) * PAGE_SLOTS) as Slot, page, own.0);
         }
     }

@@ -51,17 +51,15 @@ impl Shard {
         let settings = self.settings();
         let (count, is_remembered) =
             (slices.end - slices.start, settings.start_of(slices.start) >= self.floor_ms);
-        let may_pause = move |heard: u32| {
-            let unheard = !heard & !u32::MAX.unbounded_shl(count as u32);
-            let in_a_row = (1..quiet).fold(unheard, |run, _| run & run >> 1);
-            (in_a_row != 0) | (count > u32::BITS.into()) | !is_remembered
+        let asked = !u32::MAX.unbounded_shl(count as u32);
+        // Each shift doubles the length of the runs that are left, up to that of a pause.
+        let shifts = [1, 2, 4, 8, 16].map(|length| (quiet - length).clamp(0, length) as u32);
+        let are_bits_useless = count > u32::BITS.into() || !is_remembered;
+        let may_pause = |heard: u32| {
+            let in_a_row = shifts.iter().fold(!heard & asked, |run, shift| run & run >> shift);
+            (in_a_row != 0) | are_bits_useless
         };
-        let mut doubtful = Vec::new();
-        self.fleet.tracks.heard_from(&self.rule, slices.start).for_each(|(slot, heard)| {
-            if may_pause(heard) {
-                doubtful.push(slot);
-            }
-        });
+        let doubtful = self.fleet.tracks.select_heard(&self.rule, slices.start, may_pause);
         let pauses = move |slot: &Slot| {
             let fixes = self.fleet.fixes(*slot, &self.rule);
             let next_heard = |from: Slice| {

@@ -21,6 +21,15 @@ const TRACKS_A_FIX: usize = 4;
 const WAITING_FREELY: usize = 65_536;
 const STORED_A_WAITING_FIX: usize = 4;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Usual,
+    /// Another merge will soon follow.
+    Early,
+    /// The fixes get no receipts.
+    Unfiled,
+}
+
 impl Shard {
     /// How many fixes wait for a merge. Some may turn out to be repeats.
     pub fn waiting(&self) -> usize {
@@ -57,6 +66,12 @@ impl Shard {
         (self.waiting_sealed() > 0).then_some(self.inbox.sealed_epoch.open)
     }
 
+    /// Stores all fixes that wait, ahead of a seal. It leaves room for the rest, so that their merge is quick.
+    pub fn merge_early(&mut self) {
+        self.merge_sealed();
+        self.merge_epoch(0..self.inbox.buckets.len(), self.epoch(), Purpose::Early);
+    }
+
     /// Stores all fixes that wait.
     pub fn merge(&mut self) {
         self.merge_buckets(0..self.inbox.buckets.len(), true);
@@ -65,13 +80,14 @@ impl Shard {
     /// Stores those that came before the latest seal. The later ones would only have to be hidden from the
     /// sealed slice's views.
     pub fn merge_sealed(&mut self) {
-        self.merge_epoch(0..self.inbox.buckets.len(), self.inbox.sealed_epoch, true);
+        self.merge_epoch(0..self.inbox.buckets.len(), self.inbox.sealed_epoch, Purpose::Usual);
     }
 
     /// `is_filed` says whether the open epoch's fixes get receipts.
     pub(super) fn merge_buckets(&mut self, buckets: Range<usize>, is_filed: bool) {
-        self.merge_epoch(buckets.clone(), self.inbox.sealed_epoch, true);
-        self.merge_epoch(buckets, self.epoch(), is_filed);
+        self.merge_epoch(buckets.clone(), self.inbox.sealed_epoch, Purpose::Usual);
+        let purpose = if is_filed { Purpose::Usual } else { Purpose::Unfiled };
+        self.merge_epoch(buckets, self.epoch(), purpose);
     }
 
     /// The first and the last `received` of the fixes that have got receipts since the last call.
@@ -80,24 +96,30 @@ impl Shard {
     }
 
     /// The epoch's rows must be the first in those buckets.
-    fn merge_epoch(&mut self, buckets: Range<usize>, epoch: Epoch, is_filed: bool) {
+    fn merge_epoch(&mut self, buckets: Range<usize>, epoch: Epoch, purpose: Purpose) {
         let is_sealed = epoch.open <= self.sealed;
         if (if is_sealed { self.waiting_sealed() } else { self.waiting() }) == 0 {
             return;
         }
         let (rule, floor_ms, window) = (self.rule, self.floor_ms, self.window());
         let mut merge = Merge::new(self.level, &rule, floor_ms, window.instants.horizon_ms());
+        if purpose == Purpose::Early {
+            merge.leave_spare();
+        }
         let mut sorted = Sorted::default();
         let open_offset_ms = (epoch.open_ms - floor_ms) as u32;
         let open_slice = (epoch.open - rule.settings.slice_of(floor_ms)).min(32) as u16;
-        let arrival = |(number, row): (usize, &Row)| {
-            let lead = row.after_open_ms() / rule.settings.slice_ms as u32;
+        let slice_ms =
+            std::num::NonZeroU32::new(rule.settings.slice_ms as u32).expect("it is checked");
+        let arrival = move |(number, row): (usize, &Row)| {
+            let lead = row.after_open_ms() / slice_ms;
             let stamp = rule.stamp(open_offset_ms + row.after_open_ms(), lead);
             Arrival {
                 fix: Stamped { stamp, point: row.point },
                 number: number as u32,
                 place: row.place() as u16,
                 slice: open_slice + lead as u16,
+                after_close_ms: row.after_close_ms(),
             }
         };
         // Only segments that exist can be revised.
@@ -110,48 +132,51 @@ impl Shard {
                 continue;
             }
             let note_touched = |merge: &Merge, first: Slot, page: &Page, arrivals: &[Arrival]| {
-                for arrival in if may_revise { arrivals } else { &[] } {
-                    let place = usize::from(arrival.place) % PAGE_SLOTS;
-                    if merge.bearing[place] || !page.is_smooth(place, &window) {
-                        self.touched.push(first + place as Slot);
-                    }
+                if may_revise {
+                    let places = arrivals.iter().map(Arrival::place_in_page);
+                    let rough = places.filter(|&place| !page.is_smooth(place, &window));
+                    let touched = merge.bearing.iter().map(|&place| place.into()).chain(rough);
+                    touched.for_each(|place| self.touched.push(first + place as Slot));
                 }
             };
             let (count, arrivals) = (rows.len(), rows.iter().enumerate().map(arrival));
             self.fleet.tracks.merge(number, arrivals, (&mut merge, &mut sorted), note_touched);
-            merge.repeats.sort_unstable();
-            self.account(number, &epoch, (count, &merge.repeats), is_filed);
+            self.account(
+                number,
+                &epoch,
+                sorted.without(&merge.repeats),
+                purpose != Purpose::Unfiled,
+            );
             merge.repeats.clear();
             self.inbox.buckets[number].remove(count);
         }
     }
 
-    /// Notes the first `count` rows of a bucket as saved, but for the repeats, which are in order.
-    fn account(
-        &mut self,
-        number: usize,
-        epoch: &Epoch,
-        (count, repeats): (usize, &[u32]),
-        is_filed: bool,
-    ) {
+    /// Notes some of a bucket's rows as saved. They are in the order of their slots.
+    fn account(&mut self, number: usize, epoch: &Epoch, saved: &[Arrival], is_filed: bool) {
         let (bucket, first) = (&self.inbox.buckets[number], (number * BUCKET_SLOTS) as Slot);
-        let (mut latest_ms, mut from) = (Millis::MIN, 0);
+        let mut latest_ms = Millis::MIN;
         let [mut first_ms, mut last_ms] = self.merged_span_ms.unwrap_or([Millis::MAX, Millis::MIN]);
-        for until in repeats.iter().map(|&at| at as usize).chain([count]) {
-            for at in from..until {
-                let (row, fix) = (&bucket.rows[at], bucket.fix(at, epoch));
-                let received_ms = row.received_ms(epoch);
-                latest_ms = latest_ms.max(fix.time_ms);
-                if is_filed {
-                    (first_ms, last_ms) = (first_ms.min(received_ms), last_ms.max(received_ms));
-                    self.receipts.push(&self.fleet, first + row.place() as Slot, &fix, received_ms);
-                }
+        for arrival in saved {
+            // The pages have pushed the rows out of the cache.
+            let time_ms = self.floor_ms + Millis::from(self.rule.offset_ms(arrival.fix.stamp));
+            let fix =
+                bucket.complete(arrival.number as usize, Fix::new(time_ms, arrival.fix.point));
+            let received_ms = epoch.closed_ms + Millis::from(arrival.after_close_ms);
+            latest_ms = latest_ms.max(fix.time_ms);
+            if is_filed {
+                (first_ms, last_ms) = (first_ms.min(received_ms), last_ms.max(received_ms));
+                self.receipts.push(
+                    &self.fleet,
+                    first + Slot::from(arrival.place),
+                    &fix,
+                    received_ms,
+                );
             }
-            from = until + 1;
         }
         self.merged_span_ms = (first_ms <= last_ms).then_some([first_ms, last_ms]);
-        if count > repeats.len() {
-            *self.arrived.entry(epoch.open).or_default() += count - repeats.len();
+        if !saved.is_empty() {
+            *self.arrived.entry(epoch.open).or_default() += saved.len();
             let known_ms = self.arrivals.entry(epoch.open).or_insert(latest_ms);
             *known_ms = latest_ms.max(*known_ms);
         }

@@ -18,8 +18,8 @@ pub(crate) use cleaning::drop_wild;
 pub use outlook::Outlook;
 use picks::pick;
 pub(crate) use picks::{PICKS, RECKON_BASE_MS, base};
-use position::{Line, Mean, mean_of};
-pub(crate) use position::{Spot, segment_of};
+pub(crate) use position::{Corner, Spot, segment_of};
+use position::{Globe, Line, Mean, mean_of};
 pub use trace::Trace;
 
 /// How far a step may go in no time at all.
@@ -80,7 +80,7 @@ pub(crate) fn segment_on(
 ) -> Option<Segment> {
     let picks = pick(settings, track, instants)?;
     let spot = |pick: usize| spot(&track.fix(picks[pick]), instants.end_ms());
-    Some(segment_of(settings.radius_m, instants.after_end_ms(), spot))
+    Some(segment_of(settings.radius_m, instants.after_end_ms(), Globe, spot))
 }
 
 /// The mean of a track in a slice's first judgement, which gives its pace.
@@ -88,7 +88,7 @@ fn first_mean(track: &Cleaned, slice: Slice) -> Option<Mean> {
     let instants = Instants::new(track.settings, slice, Judgement::First);
     let picks = pick(track.settings, track, &instants)?;
     let picked = |pick: usize| spot(&track.fixes[picks[pick]], instants.end_ms());
-    Some(mean_of(track.settings.radius_m, instants.after_end_ms(), &picked))
+    Some(mean_of(track.settings.radius_m, instants.after_end_ms(), Globe, &picked))
 }
 
 /// A fix as seen from an instant, which is at most a few legs away.

@@ -23,6 +23,8 @@ const MEAN_SCALE_MS2: f64 = 3_400e6;
 const COVERED_MS3: f64 = 4_800e9;
 /// In a sum with this, a number below 2^51 is rounded to a whole one, which the low bits then hold.
 const ROUNDER: f64 = (3_u64 << 51) as f64;
+/// The sum of this and a smaller whole number has that in its low bits.
+const BIAS: f64 = (1_u64 << 52) as f64;
 const TURN_E7: f64 = 2.0 * LON_E7_MAX as f64;
 
 /// Latitude and longitude in 1e-7 degrees, or a difference of two.
@@ -41,20 +43,59 @@ impl Spot {
         Self { time_ms: time_ms.into(), place: [point.lat_e7.into(), point.lon_e7.into()] }
     }
 
-    /// That which is a time, a latitude and a longitude on from this one. Each is below 2^52, and so becomes
-    /// a float by its bits alone, which is quicker on vectors than a conversion.
+    /// One in the frame of a [`Corner`], by its time, latitude and longitude from there.
     #[inline(always)]
-    pub fn plus(self, offsets: [u64; 3]) -> Self {
-        const BIAS: f64 = (1_u64 << 52) as f64;
-        let add = |to: f64, offset: u64| (to - BIAS) + f64::from_bits(BIAS.to_bits() | offset);
-        let place = [add(self.place[0], offsets[1]), add(self.place[1], offsets[2])];
-        Self { time_ms: add(self.time_ms, offsets[0]), place }
+    pub fn from_corner(offsets: [u64; 3]) -> Self {
+        let biased = |offset: u64| f64::from_bits(BIAS.to_bits() | offset);
+        Self { time_ms: biased(offsets[0]), place: [biased(offsets[1]), biased(offsets[2])] }
     }
 }
 
-#[inline(always)]
-fn between(from: Vector, to: Vector) -> Vector {
-    [to[0] - from[0], wrap(to[1] - from[1])]
+/// What the places of some spots count from. Whole numbers are exact, so all frames give the same segments.
+pub trait Frame: Copy {
+    fn between(self, from: Vector, to: Vector) -> Vector;
+    /// A place's latitude and longitude.
+    fn on_globe(self, place: Vector) -> Vector;
+}
+
+#[derive(Clone, Copy)]
+pub struct Globe;
+
+impl Frame for Globe {
+    #[inline(always)]
+    fn between(self, from: Vector, to: Vector) -> Vector {
+        [to[0] - from[0], wrap(to[1] - from[1])]
+    }
+
+    #[inline(always)]
+    fn on_globe(self, place: Vector) -> Vector {
+        place
+    }
+}
+
+/// The frame of a small area that does not cross the antimeridian. Each number of a spot is an offset plus
+/// [`BIAS`], and so becomes a float by its bits alone.
+#[derive(Clone, Copy)]
+pub struct Corner(pub Point);
+
+impl Corner {
+    /// The time that a spot has at an offset.
+    #[inline(always)]
+    pub fn time_ms(offset_ms: f64) -> f64 {
+        BIAS + offset_ms
+    }
+}
+
+impl Frame for Corner {
+    #[inline(always)]
+    fn between(self, from: Vector, to: Vector) -> Vector {
+        [to[0] - from[0], to[1] - from[1]]
+    }
+
+    #[inline(always)]
+    fn on_globe(self, place: Vector) -> Vector {
+        [place[0] + (f64::from(self.0.lat_e7) - BIAS), place[1] + (f64::from(self.0.lon_e7) - BIAS)]
+    }
 }
 
 #[inline(always)]
@@ -75,9 +116,14 @@ pub(super) struct Line {
 impl Line {
     #[inline(always)]
     pub fn new(a: Spot, b: Spot, instant_ms: f64) -> Self {
+        Self::within(Globe, [a, b], instant_ms)
+    }
+
+    #[inline(always)]
+    fn within(frame: impl Frame, [a, b]: [Spot; 2], instant_ms: f64) -> Self {
         Self {
-            from: a.place,
-            step: between(a.place, b.place),
+            from: frame.on_globe(a.place),
+            step: frame.between(a.place, b.place),
             span_ms: b.time_ms - a.time_ms,
             passed_ms: instant_ms - a.time_ms,
         }
@@ -112,10 +158,15 @@ impl Line {
 
 /// The segment that the picked fixes give, at the start, the end and the five instants of the mean.
 #[inline(always)]
-pub fn segment_of(radius_m: f64, instants_ms: [f64; 7], spot: impl Fn(usize) -> Spot) -> Segment {
-    let start = Line::new(spot(0), spot(1), instants_ms[0]);
-    let end = Line::new(spot(2), spot(3), instants_ms[1]);
-    let mean = mean_of(radius_m, instants_ms, &spot);
+pub fn segment_of(
+    radius_m: f64,
+    instants_ms: [f64; 7],
+    frame: impl Frame,
+    spot: impl Fn(usize) -> Spot,
+) -> Segment {
+    let start = Line::within(frame, [spot(0), spot(1)], instants_ms[0]);
+    let end = Line::within(frame, [spot(2), spot(3)], instants_ms[1]);
+    let mean = mean_of(radius_m, instants_ms, frame, &spot);
     let slack = [
         start.slack(&mean),
         end.slack(&mean),
@@ -134,14 +185,19 @@ pub(super) struct Mean {
 }
 
 #[inline(always)]
-pub(super) fn mean_of(radius_m: f64, instants_ms: [f64; 7], spot: &impl Fn(usize) -> Spot) -> Mean {
-    let origin = spot(2).place;
+pub(super) fn mean_of(
+    radius_m: f64,
+    instants_ms: [f64; 7],
+    frame: impl Frame,
+    spot: &impl Fn(usize) -> Spot,
+) -> Mean {
+    let origin = frame.on_globe(spot(2).place);
     let cos = cos_lat(origin[0]);
-    let (a, a_ms3) = on_curve(origin, spot, 4, instants_ms[2]);
-    let (b, b_ms3) = on_curve(origin, spot, 8, instants_ms[3]);
-    let (c, c_ms3) = on_curve(origin, spot, 12, instants_ms[4]);
-    let (d, d_ms3) = on_curve(origin, spot, 16, instants_ms[5]);
-    let (e, e_ms3) = on_curve(origin, spot, 20, instants_ms[6]);
+    let (a, a_ms3) = on_curve(frame, spot, 4, instants_ms[2]);
+    let (b, b_ms3) = on_curve(frame, spot, 8, instants_ms[3]);
+    let (c, c_ms3) = on_curve(frame, spot, 12, instants_ms[4]);
+    let (d, d_ms3) = on_curve(frame, spot, 16, instants_ms[5]);
+    let (e, e_ms3) = on_curve(frame, spot, 20, instants_ms[6]);
     let mean = [weigh([a[0], b[0], c[0], d[0], e[0]]), weigh([a[1], b[1], c[1], d[1], e[1]])];
 
     let longest_e7_2 = larger(
@@ -160,19 +216,19 @@ pub(super) fn mean_of(radius_m: f64, instants_ms: [f64; 7], spot: &impl Fn(usize
     }
 }
 
-/// The position on the cubic through the four picks from `first` on, as an offset from `origin`; and its
-/// doubt times its line's span.
+/// The position on the cubic through the four picks from `first` on, as an offset from the mean's origin; and
+/// its doubt times its line's span.
 #[inline(always)]
 fn on_curve(
-    origin: Vector,
+    frame: impl Frame,
     spot: &impl Fn(usize) -> Spot,
     first: usize,
     instant_ms: f64,
 ) -> (Vector, f64) {
     let (a, b) = (spot(first + 1), spot(first + 2));
-    let line = Line::new(a, b, instant_ms);
-    let (before, after) =
-        (Line::new(spot(first), a, instant_ms), Line::new(b, spot(first + 3), instant_ms));
+    let line = Line::within(frame, [a, b], instant_ms);
+    let before = Line::within(frame, [spot(first), a], instant_ms);
+    let after = Line::within(frame, [b, spot(first + 3)], instant_ms);
     // Each neighbour pulls by the difference of its velocity from the line's, over their two times. A
     // missing one has no step and no span, so any divisor will do. One division serves all three.
     let spans_ms2 = |other: &Line| larger(other.span_ms * (line.span_ms + other.span_ms), 1.0);
@@ -183,7 +239,7 @@ fn on_curve(
     let by_after = doubt_ms2 * per_ms6 * -line.passed_ms * before_ms2;
     let share = line.passed_ms * line.span_ms * before_ms2 * after_ms2 * per_ms6;
     let along = share - by_before * before.span_ms - by_after * after.span_ms;
-    let offset = plus(between(origin, line.from), line.step, along);
+    let offset = plus(frame.between(spot(2).place, a.place), line.step, along);
     let offset = plus(offset, before.step, by_before * line.span_ms);
     (plus(offset, after.step, by_after * line.span_ms), doubt_ms2 * line.span_ms)
 }
