@@ -4,7 +4,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// A slice's change to a shard's trips.
-pub(crate) const OUTCOME: u8 = 2;
+pub(crate) const OUTCOME: u8 = 3;
 pub(crate) const TRIPS: u8 = 5;
 /// The parts of the knowledge, and its head.
 pub(crate) const KNOWLEDGE: u8 = 6;

@@ -77,6 +77,15 @@ pub(crate) struct Report {
 }
 
 impl Lesson {
+    /// The part of shards that have so many vehicles and nothing to teach.
+    pub fn of_census(census: Census) -> Self {
+        Self { census, ..Self::default() }
+    }
+
+    pub fn census(&self) -> Census {
+        self.census
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         postcard::to_stdvec(&(self, &self.annex)).expect("a vector takes any length")
     }

@@ -1,16 +1,16 @@
 //! The recorded path of one trip, from which the model learns.
 //!
 //! Trails are built from real fixes, never from interpolated or reckoned positions, and are
-//! simplified as they grow: a straight half minute takes one step of six bytes.
+//! simplified as they grow: a straight half minute takes one step of about five bytes.
 
 use convoy_core::geo::wrap_lon;
-use convoy_core::prefetch::{prefetch, prefetch_slice};
 use convoy_core::{Fix, Millis, Point};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::knowledge::LOOK_MS;
 use crate::plane;
+use crate::trips::change::{read_number, read_signed, write_number, write_signed};
 
 /// A step's unit of latitude and longitude: under 3 m.
 const STEP_E7: i64 = 256;
@@ -43,8 +43,28 @@ pub(crate) struct Trail {
     steps: Vec<Step>,
 }
 
+/// All that growing a trail depends on: its last mark, and how many steps it has.
+#[derive(Clone, Copy)]
+pub(crate) struct Tip {
+    pub last: Mark,
+    pub steps: usize,
+}
+
+impl Step {
+    pub fn write(self, out: &mut Vec<u8>) {
+        write_number(self.span_s.into(), out);
+        write_signed(self.north, out);
+        write_signed(self.east, out);
+    }
+
+    pub fn read(input: &mut &[u8]) -> Self {
+        let span_s = read_number(input) as u16;
+        Self { span_s, north: read_signed(input), east: read_signed(input) }
+    }
+}
+
 impl Mark {
-    fn after(self, step: Step) -> Self {
+    pub fn after(self, step: Step) -> Self {
         let lat_e7 = i64::from(self.point.lat_e7) + i64::from(step.north) * STEP_E7;
         let lon_e7 = wrap_lon(i64::from(self.point.lon_e7) + i64::from(step.east) * STEP_E7);
         Self {
@@ -64,6 +84,33 @@ impl Mark {
     }
 }
 
+impl Tip {
+    /// The steps that take the trail through the fixes after its end, or `None` if it cannot hold
+    /// them.
+    pub fn steps_through(self, fixes: &[Fix]) -> Option<Steps> {
+        // The last mark's time is its fix's, rounded down by less than a second.
+        let fixes = &fixes[fixes.partition_point(|fix| fix.time_ms < self.last.time_ms + 1_000)..];
+        if fixes.last().is_none_or(|fix| fix.point.distance_m(self.last.point) < STEP_M_MIN) {
+            return Some(Steps::new());
+        }
+        let later = fixes.iter().map(|fix| plane::spot(self.last.point, fix.point));
+        let spots: SmallVec<[_; 16]> = std::iter::once([0.0; 2]).chain(later).collect();
+        let mut kept = SmallVec::<[usize; 8]>::new();
+        plane::simplify(&spots, [0, fixes.len()], TOLERANCE_M, &mut |at| kept.push(at));
+        kept.push(fixes.len());
+        if self.steps + kept.len() > STEPS_MAX {
+            return None;
+        }
+        let (mut mark, mut steps) = (self.last, Steps::new());
+        for at in kept {
+            let step = mark.step_to(&fixes[at - 1])?;
+            mark = mark.after(step);
+            steps.push(step);
+        }
+        Some(steps)
+    }
+}
+
 impl Trail {
     pub fn new(first: Mark) -> Self {
         Self { first, last: first, steps: Vec::new() }
@@ -75,51 +122,26 @@ impl Trail {
         let mut trail = Self::new(Mark { time_ms, point });
         let fixes: Vec<_> = rest.iter().map(|&(time_ms, point)| Fix::new(time_ms, point)).collect();
         for part in fixes.chunk_by(|a, b| a.time_ms / LOOK_MS == b.time_ms / LOOK_MS) {
-            trail.extend(&trail.steps_through(part)?);
+            trail.extend(&trail.tip().steps_through(part)?);
         }
         Some(trail)
     }
 
-    /// The steps that take the trail through the fixes after its end, or `None` if it cannot hold
-    /// them.
-    pub fn steps_through(&self, fixes: &[Fix]) -> Option<Steps> {
-        // The last mark's time is its fix's, rounded down by less than a second.
-        let fixes = &fixes[fixes.partition_point(|fix| fix.time_ms < self.last.time_ms + 1_000)..];
-        if fixes.last().is_none_or(|fix| fix.point.distance_m(self.last.point) < STEP_M_MIN) {
-            return Some(Steps::new());
-        }
-        let later = fixes.iter().map(|fix| plane::spot(self.last.point, fix.point));
-        let spots: SmallVec<[_; 16]> = std::iter::once([0.0; 2]).chain(later).collect();
-        let mut kept = SmallVec::<[usize; 8]>::new();
-        plane::simplify(&spots, [0, fixes.len()], TOLERANCE_M, &mut |at| kept.push(at));
-        kept.push(fixes.len());
-        if self.steps.len() + kept.len() > STEPS_MAX {
-            return None;
-        }
-        let (mut mark, mut steps) = (self.last, Steps::new());
-        for at in kept {
-            let step = mark.step_to(&fixes[at - 1])?;
-            mark = mark.after(step);
-            steps.push(step);
-        }
-        Some(steps)
+    pub fn from_parts(first: Mark, last: Mark, steps: Vec<Step>) -> Self {
+        Self { first, last, steps }
+    }
+
+    pub fn steps(&self) -> &[Step] {
+        &self.steps
+    }
+
+    pub fn tip(&self) -> Tip {
+        Tip { last: self.last, steps: self.steps.len() }
     }
 
     pub fn extend(&mut self, steps: &[Step]) {
         self.last = steps.iter().fold(self.last, |mark, &step| mark.after(step));
-        if self.steps.spare_capacity_mut().len() < steps.len() {
-            // A million trails that doubled would waste a third of their room.
-            self.steps.reserve_exact(steps.len().max(8 + self.steps.len() / 8));
-        }
         self.steps.extend_from_slice(steps);
-    }
-
-    /// Starts to load what growing it will touch: its end, or all of it if it is about to move.
-    pub fn prefetch_end(&self) {
-        if self.steps.capacity() - self.steps.len() < 2 {
-            prefetch_slice(&self.steps);
-        }
-        prefetch(self.steps.as_ptr_range().end);
     }
 
     pub fn points(&self) -> usize {

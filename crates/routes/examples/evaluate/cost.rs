@@ -15,7 +15,7 @@ use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::generated::START_MS;
-use crate::run;
+use crate::{run, scaled};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,6 +28,9 @@ pub struct Args {
     shards: usize,
     #[arg(long, default_value_t = 0)]
     route_memory_mib: u32,
+    /// Record as a fleet so many times as large would
+    #[arg(long, default_value_t = 1)]
+    scale: u64,
     /// Save the trips and the model at the end
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
@@ -86,7 +89,7 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
 }
 
 impl Costs {
-    fn score(&mut self, scorer: &mut Scorer, slice: Slice, fleets: &[ShardFleet]) {
+    fn score(&mut self, scorer: &mut Scorer, slice: Slice, fleets: &[ShardFleet], scale: u64) {
         let score = |(trips, fleet): (&mut Trips, &ShardFleet)| {
             let mut costs = Self::default();
             let knowledge = &scorer.knowledge;
@@ -119,6 +122,7 @@ impl Costs {
         self.lesson_bytes += lesson_bytes.len();
         self.events += events.len();
         self.slices += 1;
+        let lesson = scaled(lesson, scale);
         timed(&mut self.learn, || scorer.knowledge.learn(slice, &lesson));
     }
 
@@ -168,7 +172,7 @@ pub fn run(args: &Args) -> Result<()> {
             if let Some((_, trips, knowledge)) = loaded.take() {
                 (scorer.shards, scorer.knowledge) = (trips, knowledge);
             }
-            costs.score(scorer, slice, fleets);
+            costs.score(scorer, slice, fleets, args.scale);
             if (slice + 1 - first) % report_slices == 0 {
                 let minutes = (settings.end_of(slice) - START_MS) / 60_000;
                 std::mem::take(&mut costs).report(scorer, minutes);

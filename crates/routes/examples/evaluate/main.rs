@@ -17,6 +17,7 @@ mod warsaw;
 mod world;
 
 use clap::Parser;
+use convoy_routes::{Census, Lesson};
 
 /// A node's allocator, so that `cost` measures what a node would take.
 #[global_allocator]
@@ -44,4 +45,10 @@ fn main() -> anyhow::Result<()> {
         Command::Warsaw(args) => warsaw::run(&args),
         Command::Cost(args) => cost::run(&args),
     }
+}
+
+/// A lesson that counts its fleet so many times, so that the quota is that of a larger one.
+fn scaled(lesson: Lesson, scale: u64) -> Lesson {
+    let vehicles = lesson.census().vehicles * (scale - 1);
+    Lesson::merge([lesson, Lesson::of_census(Census { vehicles, ..Census::default() })])
 }

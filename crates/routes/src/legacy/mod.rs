@@ -5,21 +5,23 @@
 //! earlier rules.
 
 mod places;
+mod state;
 
 use std::collections::BTreeMap;
 
-use bytemuck::Zeroable;
 use convoy_core::{Point, Slice};
 use serde::{Deserialize, Serialize};
 
 pub use self::places::Format2Knowledge;
+pub(crate) use self::state::FormerState;
 use crate::format::{self, FormatError};
 use crate::knowledge::{Knowledge, KnowledgeAnnex, PART_BYTES};
 use crate::lesson::LessonAnnex;
 use crate::model::{Model, Pairs, Part, Share, Tiles};
 use crate::novelty::Novelty;
 use crate::relay::{Baton, Relay};
-use crate::trips::state::State;
+use crate::trail::Trail;
+use crate::trips::trails::{Edit, Trails};
 use crate::trips::{Batch, Declared, States, Trips};
 
 /// The formats of the knowledge in releases 0.3.0, 0.4.0 and 0.5.0.
@@ -35,6 +37,8 @@ const SHORT_LANES: usize = 22;
 pub(crate) const TRIPS_WITHOUT_PREFIXES: u8 = 3;
 /// And until release 0.6.1.
 pub(crate) const UNPACKED_TRIPS: u8 = 4;
+/// The format of an outcome until then.
+pub(crate) const OUTCOME_BY_LANES: u8 = 2;
 
 /// The rules that a lesson was made by, and is learned by.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,20 +146,23 @@ pub(crate) fn load_part(
 
 pub(crate) fn load_trips(bytes: &[u8]) -> Result<Trips, FormatError> {
     let widen = |(hash, lanes): (u64, [u16; SHORT_LANES])| {
-        let mut state = State::zeroed();
-        bytemuck::bytes_of_mut(&mut state)[..2 * SHORT_LANES]
-            .copy_from_slice(bytemuck::bytes_of(&lanes));
-        (hash, state)
+        (hash, FormerState::from_bytes(bytemuck::bytes_of(&lanes)).into())
     };
     let batch = |(states, trails, episodes, declared): (Vec<_>, _, _, _)| Batch {
         states: states.into_iter().map(widen).collect(),
-        trails,
+        trails: packed(trails),
         episodes,
         declared: without_prefixes(declared),
         ..Batch::default()
     };
     let (settings, batches): (_, Vec<_>) = format::decode(SHORT_TRIPS, bytes)?;
     Ok(Trips { settings, batches: batches.into_iter().map(batch).collect() })
+}
+
+fn packed(saved: BTreeMap<u64, Trail>) -> Trails {
+    let mut trails = Trails::default();
+    trails.edit(saved.iter().map(|(&hash, trail)| (hash, Edit::Start(trail))));
+    trails
 }
 
 fn without_prefixes(declared: BTreeMap<u64, (Point, Slice)>) -> BTreeMap<u64, Declared> {
@@ -169,9 +176,7 @@ fn without_prefixes(declared: BTreeMap<u64, (Point, Slice)>) -> BTreeMap<u64, De
 fn unpacked_states<const ENTRY_BYTES: usize>(saved: &[u8]) -> States {
     let widen = |entry: &[u8; ENTRY_BYTES]| {
         let (hash, lanes) = entry.split_first_chunk().expect("an entry begins with a hash");
-        let mut state = State::zeroed();
-        bytemuck::bytes_of_mut(&mut state)[..lanes.len()].copy_from_slice(lanes);
-        (u64::from_le_bytes(*hash), state)
+        (u64::from_le_bytes(*hash), FormerState::from_bytes(lanes).into())
     };
     saved.as_chunks().0.iter().map(widen).collect()
 }
@@ -179,7 +184,7 @@ fn unpacked_states<const ENTRY_BYTES: usize>(saved: &[u8]) -> States {
 pub(crate) fn load_trips_without_prefixes(bytes: &[u8]) -> Result<Trips, FormatError> {
     let batch = |(states, trails, episodes, declared): (bytes::Bytes, _, _, _)| Batch {
         states: unpacked_states::<68>(&states),
-        trails,
+        trails: packed(trails),
         episodes,
         declared: without_prefixes(declared),
         ..Batch::default()
@@ -191,7 +196,7 @@ pub(crate) fn load_trips_without_prefixes(bytes: &[u8]) -> Result<Trips, FormatE
 pub(crate) fn load_unpacked_trips(bytes: &[u8]) -> Result<Trips, FormatError> {
     let batch = |(states, trails, episodes, declared): (bytes::Bytes, _, _, _)| Batch {
         states: unpacked_states::<72>(&states),
-        trails,
+        trails: packed(trails),
         episodes,
         declared,
         ..Batch::default()

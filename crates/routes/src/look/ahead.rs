@@ -33,7 +33,7 @@ impl Needs {
             self.points.push(state.anchor());
             return;
         }
-        let way = [state.origin, state.passed()[1], state.anchor()];
+        let way = [state.origin(), state.passed()[1], state.anchor()];
         if sighting.is_short {
             if state.still_s.saturating_add(scene.look_s) >= PAUSE_S {
                 self.points.extend(way);

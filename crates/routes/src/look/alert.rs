@@ -134,7 +134,7 @@ impl Look<'_> {
     fn emit(&mut self, event_type: TripEventType, reason: &str, explanation: String) {
         use TripEventType::{PaceEnded, PaceStarted, RouteStarted};
         let (scene, place) = (self.scene, self.position());
-        let origin = Some(self.state.origin);
+        let origin = Some(self.state.origin());
         let open = self.episodes.get_or_insert_with(|| {
             scene.batch.episodes.get(&self.hash).cloned().unwrap_or_default()
         });

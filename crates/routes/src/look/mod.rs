@@ -32,7 +32,7 @@ use crate::lesson::Report;
 use crate::model::{HABIT_TRIPS, Model, Stop, heading, headings, kind};
 use crate::plane;
 use crate::quota::Quota;
-use crate::trail::{Ends, Journey, Mark, Steps, Trail};
+use crate::trail::{Ends, Journey, Mark, Steps, Tip, Trail};
 use crate::trips::state::{State, flag, note};
 use crate::trips::{Batch, Episodes, Fleet, Note};
 
@@ -135,10 +135,10 @@ impl<'a> Scene<'a> {
     }
 
     /// The steps that take a vehicle's trail to the slice's end, or `None` if it cannot hold them.
-    pub fn steps(&self, trail: &Trail, at: usize) -> Option<Steps> {
+    pub fn steps(&self, tip: Tip, at: usize) -> Option<Steps> {
         let fixes = self.sound_fixes(at);
         let so_far = fixes.partition_point(|fix| fix.time_ms <= self.now_ms);
-        trail.steps_through(&fixes[..so_far])
+        tip.steps_through(&fixes[..so_far])
     }
 
     /// A new vehicle is parked where its track begins.
@@ -223,7 +223,7 @@ impl<'a> Look<'a> {
             None => self.track(),
         };
         self.notes.extend(self.episodes.map(Note::Episodes));
-        state
+        state.map(State::without_idle_fork)
     }
 
     fn track(&mut self) -> Option<State> {
@@ -312,8 +312,9 @@ impl<'a> Look<'a> {
         let turn = (self.hash >> 32).wrapping_add(self.scene.round as u64);
         if self.state.has(flag::PIECEWISE)
             && turn.is_multiple_of(PIECE_S / u64::from(self.scene.look_s))
-            && let Some(&Trail { first, last, .. }) = self.scene.batch.trails.get(&self.hash)
             && self.state.has(flag::RECORDING)
+            && let Some(trail) = self.scene.batch.trails.find(self.hash)
+            && let (first, last) = (trail.first(), trail.tip().last)
             && (last.time_ms - first.time_ms) as u64 >= PIECE_S * 750
         {
             self.finish_trail();
@@ -353,7 +354,7 @@ impl<'a> Look<'a> {
         let before_any = fixes.first().map_or(left_ms, |fix| left_ms.min(fix.time_ms - 1_000));
         let time_ms = at_anchor.map_or(before_any, |fix| fix.time_ms);
         let mut trail = Trail::new(Mark { time_ms, point: anchor });
-        if let Some(steps) = trail.steps_through(fixes) {
+        if let Some(steps) = trail.tip().steps_through(fixes) {
             trail.extend(&steps);
             self.notes.push(Note::TrailStarted(trail));
             self.state.set(flag::RECORDING, true);
@@ -370,8 +371,8 @@ impl<'a> Look<'a> {
     /// Teaches that it has called where it is, if it has been seen to stand.
     fn note_call(&mut self) {
         if self.state.has(flag::RECORDING) && self.state.still_s >= PAUSE_S {
-            let (origin, place) = (self.state.origin, self.state.anchor());
-            let mps = self.scene.batch.trails[&self.hash].mps();
+            let (origin, place) = (self.state.origin(), self.state.anchor());
+            let mps = self.scene.batch.trails.of(self.hash).unpack().mps();
             self.report.stops.push(Stop::Call { origin, place, mps });
         }
     }
@@ -379,9 +380,9 @@ impl<'a> Look<'a> {
     /// Hands in the trail, if there is one.
     fn finish_trail(&mut self) {
         if self.state.has(flag::RECORDING) {
-            let trail = self.scene.batch.trails[&self.hash].clone();
+            let trail = self.scene.batch.trails.of(self.hash).unpack();
             let held_up = self.state.has(flag::HELD_UP);
-            let is_resumed = trail.first.point != self.state.origin;
+            let is_resumed = trail.first.point != self.state.origin();
             let ends = Ends::new(is_resumed, self.state.still_s >= PAUSE_S)
                 .with_report(self.state.is(note::REPORTED))
                 .with_guard(self.is_guarded());
@@ -411,7 +412,7 @@ impl<'a> Look<'a> {
         if self.state.guide().is_some_and(ends_here) && !self.is_among_stranded(anchor) {
             return self.end_trip(Ending::Arrived);
         }
-        if self.is_near_declared() || anchor.distance_m(self.state.origin) <= DELIVERY_M {
+        if self.is_near_declared() || anchor.distance_m(self.state.origin()) <= DELIVERY_M {
             if stopped_s >= STOP_S {
                 self.end_trip(Ending::Arrived);
             }

@@ -83,7 +83,7 @@ impl Look<'_> {
         let [left, entered] = step.stretches;
         let had_voted = self.state.has(flag::VOTED);
         self.state.set(flag::VOTED, had_voted && left == entered);
-        let is_out = self.state.origin.distance_m2(step.from) > f64::from(YARD_M * YARD_M);
+        let is_out = self.state.origin().distance_m2(step.from) > f64::from(YARD_M * YARD_M);
         let excess_s = usual.filter(|_| is_out).map(|usual| self.time(step, usual));
         // It votes against whatever is suspected of a stretch and did not happen to it.
         if left != entered

@@ -227,7 +227,7 @@ impl<'a> Look<'a> {
         if here.lacks(headings) {
             return None;
         }
-        model.postings(self.state.origin, 1 << kind::START, FLOWS_MAX, |it| {
+        model.postings(self.state.origin(), 1 << kind::START, FLOWS_MAX, |it| {
             if best.is_none_or(|(_, trips)| trips < it.trips())
                 && it.trips() >= HABIT_TRIPS
                 && here.find(it.flow(), HABIT_TRIPS, headings)
@@ -262,7 +262,7 @@ impl<'a> Look<'a> {
     }
 
     fn way(&self) -> Way {
-        let (origin, passed) = (self.state.origin, self.passed()[1]);
+        let (origin, passed) = (self.state.origin(), self.passed()[1]);
         let (fork, was_under_way) = (self.fork(), self.state.is(note::UNDER_WAY));
         Way { origin, was_under_way, passed, fork, destination: self.destination }
     }
@@ -310,7 +310,7 @@ impl<'a> Look<'a> {
     }
 
     fn is_in_yard(&self, point: Point) -> bool {
-        point.distance_m(self.state.origin) <= YARD_M.into()
+        point.distance_m(self.state.origin()) <= YARD_M.into()
     }
 
     /// Whether it has gone far on no known street. One fix alone may be wild, and does not show that.
@@ -377,7 +377,7 @@ impl<'a> Look<'a> {
     fn is_on_way_home(&self) -> bool {
         let (model, ends, mut trips) = (self.scene.model, 1 << kind::STAY | 1 << kind::FADE, 0);
         let (at, behind) = (self.state.anchor(), opposite(self.state.headings()));
-        model.postings(self.state.origin, ends, FLOWS_MAX, |it| {
+        model.postings(self.state.origin(), ends, FLOWS_MAX, |it| {
             let some = it.trips().min(HABIT_TRIPS);
             trips += if model.find(it.flow(), some, at, behind) { u32::from(some) } else { 0 };
         });
@@ -474,7 +474,7 @@ impl<'a> Look<'a> {
         let verdict = judge(self.way());
         // By whatever way it came, it may stop where trips from its origin do.
         let way = Way {
-            fork: (self.state.origin, 0),
+            fork: (self.state.origin(), 0),
             destination: None,
             was_under_way: false,
             ..self.way()

@@ -67,7 +67,7 @@ impl Look<'_> {
         }
         if state.has(flag::RECORDING) {
             // Its anchor may have been reckoned on from there.
-            state.set_anchor(scene.batch.trails[&self.hash].last.point);
+            state.set_anchor(scene.batch.trails.of(self.hash).tip().last.point);
         }
         let has_room = scene.quota.keeps_lost || self.is_guarded();
         if !state.has(flag::SCORED) || !has_room || self.is_near_declared() {
@@ -109,7 +109,7 @@ impl Look<'_> {
             return Some(self.state);
         }
         let mut newcomer = self.scene.first_state(at, point);
-        newcomer.origin = self.state.origin;
+        newcomer.set_origin(self.state.origin());
         newcomer.note(note::UNDER_WAY, held != Held::Stay);
         newcomer.note(note::UNOBSERVED, self.state.is(note::UNOBSERVED));
         Some(newcomer)
@@ -117,7 +117,8 @@ impl Look<'_> {
 
     /// A gap teaches a call where it began, or takes its silence back if it was spent driving.
     fn teach_gap(&mut self, gap: Gap, held: Held) {
-        let (origin, place, length_m) = (self.state.origin, gap.from, gap.from.distance_m(gap.to));
+        let (origin, place, length_m) =
+            (self.state.origin(), gap.from, gap.from.distance_m(gap.to));
         if (held == Held::Stay || length_m < NEAR_M) && self.state.still_s < PAUSE_S {
             self.report.stops.push(Stop::Call { origin, place, mps: 0.0 });
         } else if self.state.has(flag::SCORED)
@@ -128,7 +129,7 @@ impl Look<'_> {
     }
 
     fn judge_gap(&self, gap: Gap) -> Held {
-        let (scene, model, origin) = (self.scene, self.scene.model, self.state.origin);
+        let (scene, model, origin) = (self.scene, self.scene.model, self.state.origin());
         let length_m = gap.from.distance_m(gap.to);
         let way = [origin, gap.from, plane::towards(gap.from, gap.to, 0.5), gap.to];
         let is_judged = self.state.has(flag::SCORED)

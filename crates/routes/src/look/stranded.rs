@@ -23,7 +23,7 @@ impl Look<'_> {
             return;
         }
         // Its anchor may have been reckoned on from there.
-        let end = scene.batch.trails[&self.hash].last.point;
+        let end = scene.batch.trails.of(self.hash).tip().last.point;
         let is_odd = state.has(flag::HALT_ALERT | flag::ROUTE_ALERT)
             || state.excused != 0
             || self.is_among_stranded(end)

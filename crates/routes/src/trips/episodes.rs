@@ -101,7 +101,7 @@ impl Trips {
             enact(start, state, batch.episodes.entry(hash).or_default());
         }
         for (batch, changed) in self.batches.iter_mut().zip(changed) {
-            batch.states = std::mem::take(&mut batch.states).merged(changed.into_iter());
+            batch.states.merge(changed.into_iter());
         }
     }
 }

@@ -27,13 +27,13 @@ impl Trips {
             let states = side(true);
             batch.states = side(false);
             let has_left = |hash: &u64| states.find(*hash).is_some();
-            let trails = batch.trails.extract_if(|hash, _| has_left(hash)).collect();
+            let trails = batch.trails.iter().filter(|(hash, _)| has_left(hash)).collect();
+            batch.trails = batch.trails.iter().filter(|(hash, _)| !has_left(hash)).collect();
             let episodes = batch.episodes.extract_if(.., |hash, _| has_left(hash)).collect();
             let leaves = |_: &u64, it: &mut Declared| range.has_prefix(it.prefix);
             let declared = batch.declared.extract_if(.., leaves).collect();
             let guarded =
                 batch.guarded.extract_if(.., |_, it| range.has_prefix(it.prefix)).collect();
-            batch.trails.shrink_to_fit();
             Batch { states, trails, episodes, declared, guarded }
         };
         Self { settings: self.settings, batches: self.batches.iter_mut().map(split).collect() }
@@ -42,8 +42,8 @@ impl Trips {
     /// Takes in another shard's vehicles.
     pub fn absorb(&mut self, other: Self) {
         for (batch, mut more) in self.batches.iter_mut().zip(other.batches) {
-            batch.states = std::mem::take(&mut batch.states).merged(more.states.iter());
-            batch.trails.extend(more.trails);
+            batch.states.merge(more.states.iter());
+            batch.trails = batch.trails.iter().chain(more.trails.iter()).collect();
             batch.episodes.append(&mut more.episodes);
             batch.declared.append(&mut more.declared);
             batch.guarded.append(&mut more.guarded);

@@ -6,12 +6,14 @@
 //! the source does that. It writes down what changed, and every copy applies that without a model.
 
 mod assessment;
+pub(crate) mod change;
 mod destinations;
 mod episodes;
 mod guarded;
 mod handover;
 pub(crate) mod state;
 mod states;
+pub(crate) mod trails;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -24,17 +26,16 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::assessment::Assessment;
+use self::change::{Advance, read_number};
 pub use self::episodes::OpenEpisodes;
 use self::guarded::Guarded;
-use self::state::{State, note, read_number};
+use self::state::{State, note};
 pub(crate) use self::states::States;
+use self::trails::{Edit, Trails};
 use crate::format::{self, FormatError};
 use crate::knowledge::round_slices;
-use crate::legacy;
+use crate::legacy::{self, FormerState};
 use crate::trail::{Steps, Trail};
-
-/// So many trails are loaded together.
-const PREFETCH_TRAILS: usize = 32;
 
 /// The vehicles that have a segment in a slice.
 pub trait Fleet {
@@ -164,7 +165,7 @@ pub(crate) struct Declared {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Batch {
     pub states: States,
-    pub trails: rustc_hash::FxHashMap<u64, Trail>,
+    pub trails: Trails,
     pub episodes: BTreeMap<u64, Episodes>,
     /// See [`destinations`] for the keys.
     pub declared: BTreeMap<u64, Declared>,
@@ -204,16 +205,13 @@ impl Trips {
     /// # Panics
     /// If the outcome did not come from an equal state: a copy must stop rather than diverge.
     pub fn advance(&mut self, outcome: &[u8]) {
-        let outcome: Outcome =
-            format::decode(format::OUTCOME, outcome).expect("an outcome is whole");
+        let is_former = outcome.first() == Some(&legacy::OUTCOME_BY_LANES);
+        let version = if is_former { legacy::OUTCOME_BY_LANES } else { format::OUTCOME };
+        let mut outcome: Outcome = format::decode(version, outcome).expect("an outcome is whole");
         let batch = self.batch_of(outcome.slice);
         let batch = &mut self.batches[batch];
-        let states = outcome.applied_to(&batch.states);
-        batch.take_notes(outcome.notes.into_iter());
-        batch.states = states;
-        if batch.trails.len() < batch.trails.capacity() / 4 {
-            batch.trails.shrink_to(2 * batch.trails.len());
-        }
+        batch.take_notes(std::mem::take(&mut outcome.notes));
+        outcome.apply(&mut batch.states, is_former);
         batch.declared.retain(|_, it| !has_lapsed(&self.settings, it.from, outcome.slice));
         batch.guarded.retain(|_, it| !has_lapsed(&self.settings, it.from, outcome.slice));
     }
@@ -233,47 +231,32 @@ impl Trips {
 }
 
 impl Outcome {
-    /// A batch's states after it.
-    fn applied_to(&self, before: &States) -> States {
-        let (mut reader, mut changes) = (before.reader(), &self.changes[..]);
-        let next_index = |changes: &mut &[u8], from: usize| match changes.is_empty() {
-            true => usize::MAX,
-            false => from + read_number(changes) as usize,
-        };
-        let mut changed = next_index(&mut changes, 0);
-        let (mut kept, mut removed) = (before.successor(0), self.removed.iter().peekable());
-        let mut next = 0;
-        loop {
-            let gone = removed.peek().map_or(usize::MAX, |&&index| index as usize);
-            let index = changed.min(gone).min(before.len());
-            kept.copy(&mut reader, next..index);
-            if index == before.len() {
-                break;
-            }
+    /// Changes a batch's states. A former outcome is one of a release up to 0.6.1.
+    fn apply(&self, states: &mut States, is_former: bool) {
+        let (known, mut editor) = (states.len(), states.editor());
+        let (mut changes, mut next, mut added) = (&self.changes[..], 0, self.added.iter());
+        while !changes.is_empty() {
+            let index = next + read_number(&mut changes) as usize;
             next = index + 1;
-            if index == gone {
-                removed.next();
+            if !is_former && let Some(advance) = Advance::read(&mut changes) {
+                advance.apply(editor.front(index));
+                continue;
+            }
+            let old = (index < known).then(|| editor.get(index));
+            let mut state = old.unwrap_or(State::zeroed());
+            if is_former {
+                state = FormerState::changed(old, &mut changes);
             } else {
-                let mut state = reader.read(index);
                 state.read_change(&mut changes);
-                kept.push(before.hashes()[index], state);
-                changed = next_index(&mut changes, next);
+            }
+            match old {
+                Some(_) => editor.set(index, state),
+                None => editor.add(*added.next().expect("the outcome is for these states"), state),
             }
         }
-        let mut newcomers = Vec::with_capacity(self.added.len());
-        for (index, &hash) in (before.len()..).zip(&self.added) {
-            let mut state = State::zeroed();
-            if index == changed {
-                state.read_change(&mut changes);
-                changed = next_index(&mut changes, index + 1);
-            }
-            newcomers.push((hash, state));
-        }
-        assert!(
-            changed == usize::MAX && removed.peek().is_none(),
-            "the outcome is for other states"
-        );
-        kept.finish().merged(newcomers.into_iter())
+        assert!(added.len() == 0, "the outcome is for these states");
+        self.removed.iter().for_each(|&index| editor.remove(index as usize));
+        editor.finish();
     }
 }
 
@@ -282,29 +265,29 @@ fn has_lapsed(settings: &Settings, from: Slice, now: Slice) -> bool {
 }
 
 impl Batch {
-    fn take_notes(&mut self, mut notes: impl Iterator<Item = (u32, Note)>) {
-        let mut some = Vec::with_capacity(PREFETCH_TRAILS);
-        loop {
-            let next = notes.by_ref().take(PREFETCH_TRAILS);
-            some.extend(next.map(|(index, note)| (self.states.hashes()[index as usize], note)));
-            if some.is_empty() {
-                return;
+    fn take_notes(&mut self, mut notes: Vec<(u32, Note)>) {
+        // A vehicle's own keep their order.
+        notes.sort_by_key(|(index, _)| *index);
+        let edits = notes.iter().filter_map(|(index, note)| {
+            let edit = match note {
+                Note::TrailStarted(trail) => Edit::Start(trail),
+                Note::TrailGrew(steps) => Edit::Grow(steps),
+                Note::TrailEnded => Edit::End,
+                Note::Episodes(_) | Note::Delivered => return None,
+            };
+            Some((self.states.hashes()[*index as usize], edit))
+        });
+        self.trails.edit(edits);
+        for (index, note) in notes {
+            let hash = self.states.hashes()[index as usize];
+            match note {
+                Note::Episodes(open) if open.since == [None; 2] => {
+                    self.episodes.remove(&hash);
+                }
+                Note::Episodes(open) => drop(self.episodes.insert(hash, open)),
+                Note::Delivered => self.deliver(hash),
+                Note::TrailStarted(_) | Note::TrailGrew(_) | Note::TrailEnded => {}
             }
-            some.iter().filter_map(|(hash, _)| self.trails.get(hash)).for_each(Trail::prefetch_end);
-            some.drain(..).for_each(|(hash, note)| self.take_note(hash, note));
-        }
-    }
-
-    fn take_note(&mut self, hash: u64, note: Note) {
-        match note {
-            Note::TrailStarted(trail) => drop(self.trails.insert(hash, trail)),
-            Note::TrailGrew(steps) => {
-                self.trails.get_mut(&hash).expect("a trail grows once started").extend(&steps);
-            }
-            Note::TrailEnded => drop(self.trails.remove(&hash)),
-            Note::Episodes(open) if open.since == [None; 2] => drop(self.episodes.remove(&hash)),
-            Note::Episodes(open) => drop(self.episodes.insert(hash, open)),
-            Note::Delivered => self.deliver(hash),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! What is kept of each vehicle, and the few bytes that tell a copy how it changed.
+//! What is kept of each vehicle.
 
 use bytemuck::{Pod, Zeroable};
 use convoy_core::geo::{LON_E7_MAX, wrap_lon};
@@ -8,15 +8,10 @@ use crate::model::{FLOW_BITS, Flow, HABIT_TRIPS, Model};
 
 /// An anchor's unit of latitude and longitude is 2^10 of a point's: about 11 m.
 const ANCHOR_SHIFT: u32 = 10;
-const LANES: usize = size_of::<State>() / 2;
-type Lanes = [u16; LANES];
-pub(super) const WORDS: usize = LANES / 2;
-
-/// Tells a state from one that an earlier release left.
-const CURRENT: u16 = 1 << 15;
+pub(super) const WORDS: usize = size_of::<State>() / size_of::<u32>();
 
 /// A point within 360 km of the anchor: the low halves of its coordinates, in the anchor's units.
-type Nearby = [u16; 2];
+pub(crate) type Nearby = [u16; 2];
 
 /// The sums over a run of moves at an unusual pace.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
@@ -29,76 +24,49 @@ pub(crate) struct Run {
     pub excused_s: u16,
 }
 
-/// An outcome changes it in *lanes* of 16 bits. Those of earlier releases may still be in a shard's log,
-/// so the anchor, the flags, the two times and the streak keep their lanes.
+/// Its fields are in the order of how many vehicles have them, since the zeros at its end are not stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct State {
     /// The low halves of the anchor, where the vehicle last moved to.
-    low: Nearby,
-    /// The headings of its last move and, from bit 4, those at its fork. Then its [`note`]s.
-    headings: u16,
+    pub low: Nearby,
     pub flags: u16,
-    /// The flow that it follows, or 0. Above that, how many of its trips must have gone the same way.
-    guide: u32,
+    pub high: [i8; 2],
+    /// Its vehicle's [`convoy_core::hash_prefix`], or 0 if only an earlier release has seen that.
+    pub prefix: u32,
+    /// The moves since its fork. While it is parked: by how many the looks at which its position was pinned
+    /// lead those at which it was not.
+    pub streak: u16,
+    /// The headings of its last move and, from bit 4, those at its fork. Then its [`note`]s.
+    pub headings: u16,
+    /// See [`Self::origin`].
+    pub origin_low: Nearby,
+    /// Two points of its way so far, the later first.
+    pub passed: [Nearby; 2],
     /// How long it has been seen at its anchor.
     pub still_s: u16,
     /// How long it has had no position.
     pub missed_s: u16,
+    /// The flow that it follows, or 0. Above that, how many of its trips must have gone the same way.
+    pub guide: u32,
+    /// While its trip is lost: when it was last seen.
+    pub run: Run,
     /// Where it last kept to a usual road, while it is off them.
-    fork: Nearby,
+    pub fork: Nearby,
     /// How far it has since driven back towards there.
     pub retreat_m: u16,
-    /// The moves since then. While it is parked: by how many the looks at which its position was pinned
-    /// lead those at which it was not.
-    pub streak: u16,
+    /// How far it has lately driven on no street that the fleet knows.
+    pub uncharted_m: u16,
     /// Once it has been reported, its moves in a row with its company.
     pub return_looks: u8,
     /// Whether a closure has excused its leaving them.
     pub excused: u8,
     /// The hash of its declared destination when the guide was chosen.
     pub bound_for: u16,
-    /// How far it has lately driven on no street that the fleet knows.
-    pub uncharted_m: u16,
-    high: [u16; 2],
-    /// [`CURRENT`], in a lane that earlier releases kept small.
-    version: u16,
-    /// Where its trip started. Earlier releases kept the ID of a place in the latitude's lanes.
-    pub origin: Point,
-    /// While its trip is lost: when it was last seen.
-    pub run: Run,
-    /// Two points of its way so far, the later first.
-    passed: [Nearby; 2],
-    /// Its vehicle's [`convoy_core::hash_prefix`], or 0 if only an earlier release has seen that.
-    pub prefix: u32,
-}
-
-/// A state, arranged so that few of its words are not zero: what every vehicle has, what a trip has, and
-/// what few have.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct Arranged {
-    low: Nearby,
-    flags: u16,
-    high: [i8; 2],
-    prefix: u32,
-    headings: u16,
-    still_s: u16,
-    guide: u32,
-    fork: Nearby,
-    origin: Point,
-    passed: [Nearby; 2],
-    run: Run,
-    missed_s: u16,
-    streak: u16,
-    retreat_m: u16,
-    uncharted_m: u16,
-    return_looks: u8,
-    excused: u8,
-    bound_for: u16,
-    /// How the anchor's high lanes differ from `high`, and the version from [`CURRENT`].
-    higher: [u8; 2],
-    version: u16,
+    /// The origin's other bits, as far as they differ from the anchor's. They seldom do.
+    pub origin_rest: [u16; 2],
+    /// Not 0 if release 0.3.0 or an earlier one left it. It fits in the low half.
+    pub outdated: u32,
 }
 
 /// The bits of [`State::flags`]. The lowest two are the heading.
@@ -148,12 +116,14 @@ pub(crate) mod note {
     pub const RESUMED: u16 = 1 << 15;
 }
 
+#[inline]
 fn nearby(point: Point) -> Nearby {
     [point.lat_e7, point.lon_e7].map(|e7| (e7 >> ANCHOR_SHIFT) as u16)
 }
 
 /// The point that a [`Nearby`] stands for. The globe is no whole number of a lane's periods round, so
 /// one across the antimeridian is read as further off by the remainder.
+#[inline]
 pub(crate) fn onto_the_map(point: Point) -> Point {
     const REMAINDER_E7: i64 = (-2 * LON_E7_MAX as i64).rem_euclid(1 << (16 + ANCHOR_SHIFT));
     let read_e7 = i64::from(point.lon_e7);
@@ -165,7 +135,7 @@ pub(crate) fn onto_the_map(point: Point) -> Point {
 
 impl State {
     pub fn parked_at(anchor: Point) -> Self {
-        let mut state = Self { version: CURRENT, ..Self::zeroed() };
+        let mut state = Self::zeroed();
         state.set_anchor(anchor);
         state
     }
@@ -173,7 +143,7 @@ impl State {
     /// Whether this release has made it, and it has no trip and nothing to tell.
     #[inline]
     pub fn is_at_rest(&self) -> bool {
-        self.version == CURRENT
+        self.outdated == 0
             && self.flags & (flag::TRAVELLING | flag::RESTED) == flag::RESTED
             && self.missed_s == 0
             && !self.is(note::LOST | note::UNOBSERVED)
@@ -182,13 +152,13 @@ impl State {
     /// A state that an earlier release left keeps its trip and its alerts, and finds its company anew.
     #[inline]
     pub fn upgraded(self, model: &Model) -> Self {
-        if self.version == CURRENT {
+        if self.outdated == 0 {
             return self;
         }
         let Self { flags, still_s, missed_s, streak, .. } = self;
         let mut state = Self { flags, still_s, missed_s, streak, ..Self::parked_at(self.anchor()) };
         if self.has(flag::TRAVELLING) {
-            let place = model.former_places.get(&(self.origin.lat_e7 as u32 & !1));
+            let place = model.former_places.get(&(self.origin().lat_e7 as u32 & !1));
             state.set_out(place.copied().unwrap_or(self.anchor()));
             state.set(flag::SCORED, true);
             state.streak = self.has(flag::ROUTE_ALERT).into();
@@ -211,7 +181,7 @@ impl State {
     /// When it was last seen, if its trip is lost.
     #[inline]
     pub fn lost_since_ms(&self) -> Option<Millis> {
-        (self.is(note::LOST) && self.version == CURRENT).then(|| bytemuck::cast(self.run))
+        (self.is(note::LOST) && self.outdated == 0).then(|| bytemuck::cast(self.run))
     }
 
     /// Goes on with a lost trip.
@@ -222,18 +192,50 @@ impl State {
         self.note(note::RESUMED, true);
     }
 
+    #[inline]
     pub fn anchor(&self) -> Point {
         let wide =
             |at: usize| (i32::from(self.high[at]) << 16 | i32::from(self.low[at])) << ANCHOR_SHIFT;
         Point { lat_e7: wide(0), lon_e7: wide(1) }
     }
 
+    #[inline]
     pub fn set_anchor(&mut self, point: Point) {
         self.low = nearby(point);
-        self.high = [point.lat_e7, point.lon_e7].map(|e7| (e7 >> ANCHOR_SHIFT >> 16) as u16);
+        let high = [point.lat_e7, point.lon_e7].map(|e7| (e7 >> ANCHOR_SHIFT >> 16) as i8);
+        if high != self.high {
+            let origin = self.origin();
+            self.high = high;
+            self.set_origin(origin);
+        }
+    }
+
+    /// What [`Self::origin_rest`] is the difference from. Without a trip, the origin is all zeros.
+    #[inline]
+    fn usual_origin_rest(&self) -> [u16; 2] {
+        self.high.map(|high| if self.origin_low == [0; 2] { 0 } else { high as u16 & 63 })
+    }
+
+    /// Where its trip started. Earlier releases kept the ID of a place as the latitude.
+    #[inline]
+    pub fn origin(&self) -> Point {
+        let usual = self.usual_origin_rest();
+        let e7 = |at: usize| {
+            let rest = u32::from(self.origin_rest[at] ^ usual[at]);
+            (rest << 16 | u32::from(self.origin_low[at])).rotate_left(ANCHOR_SHIFT) as i32
+        };
+        Point { lat_e7: e7(0), lon_e7: e7(1) }
+    }
+
+    pub fn set_origin(&mut self, origin: Point) {
+        self.origin_low = nearby(origin);
+        let usual = self.usual_origin_rest();
+        let rest = |e7: i32| ((e7 as u32).rotate_right(ANCHOR_SHIFT) >> 16) as u16;
+        self.origin_rest = [rest(origin.lat_e7) ^ usual[0], rest(origin.lon_e7) ^ usual[1]];
     }
 
     /// One that is across the antimeridian comes out off the map: see [`onto_the_map`].
+    #[inline]
     fn point(&self, nearby: Nearby) -> Point {
         let by_e7 =
             |at: usize| i32::from(nearby[at].wrapping_sub(self.low[at]) as i16) << ANCHOR_SHIFT;
@@ -242,13 +244,16 @@ impl State {
 
     /// Starts its way afresh.
     pub fn set_out(&mut self, origin: Point) {
-        (self.origin, self.fork, self.passed) = (origin, nearby(origin), [nearby(origin); 2]);
+        self.set_origin(origin);
+        (self.fork, self.passed) = (nearby(origin), [nearby(origin); 2]);
     }
 
+    #[inline]
     pub fn passed(&self) -> [Point; 2] {
         self.passed.map(|nearby| self.point(nearby))
     }
 
+    #[inline]
     pub fn pass(&mut self, point: Point) {
         self.passed = [nearby(point), self.passed[0]];
     }
@@ -257,28 +262,43 @@ impl State {
         (self.point(self.fork), self.headings as u8 >> 4)
     }
 
+    #[inline]
     pub fn set_fork(&mut self, point: Point, headings: u8) {
         (self.fork, self.headings) =
             (nearby(point), self.headings & !0xf0 | u16::from(headings) << 4);
     }
 
+    /// The same without a fork that nothing will read: a look that finds no streak sets it first.
+    #[inline]
+    pub fn without_idle_fork(mut self) -> Self {
+        if self.streak == 0 {
+            self.set_fork(Point::default(), 0);
+        }
+        self
+    }
+
+    #[inline]
     pub fn headings(&self) -> u8 {
         self.headings as u8 & 15
     }
 
+    #[inline]
     pub fn set_headings(&mut self, nearest: u8, all: u8) {
         self.flags = self.flags & !flag::HEADING | u16::from(nearest);
         self.headings = self.headings & !15 | u16::from(all);
     }
 
+    #[inline]
     pub fn is(&self, note: u16) -> bool {
         self.headings & note != 0
     }
 
+    #[inline]
     pub fn note(&mut self, note: u16, is: bool) {
         self.headings = self.headings & !note | if is { note } else { 0 };
     }
 
+    #[inline]
     pub fn guide(&self) -> Option<(Flow, u8)> {
         (self.guide != 0)
             .then_some((self.guide & ((1 << FLOW_BITS) - 1), (self.guide >> FLOW_BITS) as u8))
@@ -292,114 +312,23 @@ impl State {
     }
 
     /// Whether any of the flags is set.
+    #[inline]
     pub fn has(&self, flags: u16) -> bool {
         self.flags & flags != 0
     }
 
+    #[inline]
     pub fn set(&mut self, flags: u16, on: bool) {
         self.flags = if on { self.flags | flags } else { self.flags & !flags };
     }
 
+    #[inline]
     pub fn heading(&self) -> u8 {
         (self.flags & flag::HEADING) as u8
     }
 
     #[inline]
     pub(super) fn to_words(self) -> [u32; WORDS] {
-        bytemuck::cast(Arranged {
-            low: self.low,
-            flags: self.flags,
-            high: self.high.map(|lane| lane as i8),
-            prefix: self.prefix,
-            headings: self.headings,
-            still_s: self.still_s,
-            guide: self.guide,
-            fork: self.fork,
-            origin: self.origin,
-            passed: self.passed,
-            run: self.run,
-            missed_s: self.missed_s,
-            streak: self.streak,
-            retreat_m: self.retreat_m,
-            uncharted_m: self.uncharted_m,
-            return_looks: self.return_looks,
-            excused: self.excused,
-            bound_for: self.bound_for,
-            higher: self.high.map(|lane| ((lane ^ lane as i8 as u16) >> 8) as u8),
-            version: self.version ^ CURRENT,
-        })
+        bytemuck::cast(self)
     }
-
-    #[inline]
-    pub(super) fn from_words(words: [u32; WORDS]) -> Self {
-        let it: Arranged = bytemuck::cast(words);
-        Self {
-            low: it.low,
-            headings: it.headings,
-            flags: it.flags,
-            guide: it.guide,
-            still_s: it.still_s,
-            missed_s: it.missed_s,
-            fork: it.fork,
-            retreat_m: it.retreat_m,
-            streak: it.streak,
-            return_looks: it.return_looks,
-            excused: it.excused,
-            bound_for: it.bound_for,
-            uncharted_m: it.uncharted_m,
-            high: [0, 1].map(|at| it.high[at] as u16 ^ u16::from(it.higher[at]) << 8),
-            version: it.version ^ CURRENT,
-            origin: it.origin,
-            run: it.run,
-            passed: it.passed,
-            prefix: it.prefix,
-        }
-    }
-
-    /// Appends a mask of the lanes that differ in `new`, and then each difference.
-    pub fn write_change(&self, new: &Self, out: &mut Vec<u8>) {
-        let (old, new) = (bytemuck::cast::<_, Lanes>(*self), bytemuck::cast::<_, Lanes>(*new));
-        let mut mask = (0..LANES).fold(0, |mask, at| mask | u32::from(old[at] != new[at]) << at);
-        write_number(mask, out);
-        while mask != 0 {
-            let at = mask.trailing_zeros() as usize;
-            let change = new[at].wrapping_sub(old[at]) as i16;
-            write_number(u32::from((change << 1 ^ change >> 15) as u16), out);
-            mask &= mask - 1;
-        }
-    }
-
-    pub fn read_change(&mut self, input: &mut &[u8]) {
-        let lanes: &mut Lanes = bytemuck::cast_mut(self);
-        let mut mask = read_number(input);
-        while mask != 0 {
-            let (lane, folded) = (&mut lanes[mask.trailing_zeros() as usize], read_number(input));
-            *lane = lane.wrapping_add((folded >> 1 ^ (folded & 1).wrapping_neg()) as u16);
-            mask &= mask - 1;
-        }
-    }
-}
-
-/// Reads a number of seven bits to a byte, the lowest first, as postcard writes it.
-#[inline]
-pub(super) fn read_number(input: &mut &[u8]) -> u32 {
-    let (mut number, mut shift) = (0, 0);
-    loop {
-        let byte = *input.split_off_first().expect("an outcome is whole");
-        number |= u32::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return number;
-        }
-        shift += 7;
-    }
-}
-
-/// Appends what [`read_number`] reads. Through postcard, that took a twentieth of all scoring.
-#[inline]
-pub(super) fn write_number(mut number: u32, out: &mut Vec<u8>) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    out.push(number as u8);
 }

@@ -1,12 +1,13 @@
-//! The states of one batch of vehicles, in order of hash, each without its words that are zero.
+//! The states of one batch of vehicles, in order of hash, each without the words at its end that are zero.
 //!
-//! A parked vehicle's [`State`] has three words that are not, and a travelling one's about ten of sixteen.
+//! A parked vehicle's [`State`] has three words left, and a travelling one's seven to eleven of sixteen.
 
 use std::ops::Range;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use super::change::Front;
 use super::state::{State, WORDS};
 use crate::format;
 
@@ -17,24 +18,32 @@ const STRIDE: usize = 32;
 pub(crate) struct States {
     #[serde(with = "format::plain")]
     hashes: Vec<u64>,
-    /// For each state, a bit for each word that is kept.
+    /// How many words each state has.
     #[serde(with = "format::plain")]
-    masks: Vec<u16>,
+    lens: Vec<u8>,
     #[serde(with = "format::plain")]
     words: Vec<u32>,
     #[serde(skip)]
     starts: Vec<u32>,
 }
 
-fn words_in(masks: &[u16]) -> usize {
-    masks.iter().map(|mask| mask.count_ones() as usize).sum()
+#[inline]
+fn words_in(lens: &[u8]) -> usize {
+    lens.iter().map(|&len| u32::from(len)).sum::<u32>() as usize
 }
 
-fn starts_of(masks: &[u16]) -> Vec<u32> {
-    let start = |next: &mut usize, masks: &[u16]| {
-        Some(std::mem::replace(next, *next + words_in(masks)) as u32)
+fn starts_of(lens: &[u8]) -> Vec<u32> {
+    let start = |next: &mut usize, lens: &[u8]| {
+        Some(std::mem::replace(next, *next + words_in(lens)) as u32)
     };
-    masks.chunks(STRIDE).scan(0, start).collect()
+    lens.chunks(STRIDE).scan(0, start).collect()
+}
+
+/// How many of a state's words are kept.
+#[inline]
+fn len_of(words: &[u32; WORDS]) -> usize {
+    let kept = (0..WORDS).fold(0, |kept, at| kept | u32::from(words[at] != 0) << at);
+    (u32::BITS - kept.leading_zeros()) as usize
 }
 
 impl States {
@@ -55,8 +64,33 @@ impl States {
         self.reader().read(index)
     }
 
+    /// The state that has so many words from one on.
+    #[inline]
+    fn unpack(&self, first: usize, len: u8) -> State {
+        const KEEP: [[u32; WORDS]; 2] = [[u32::MAX; WORDS], [0; WORDS]];
+        let rest = &self.words[first..];
+        let mut words: [u32; WORDS] = rest
+            .first_chunk()
+            .copied()
+            .unwrap_or_else(|| std::array::from_fn(|at| rest.get(at).copied().unwrap_or_default()));
+        // The length cannot be foreseen, so there is no branch on it.
+        let keep = &KEEP.as_flattened()[WORDS - usize::from(len)..][..WORDS];
+        words.iter_mut().zip(keep).for_each(|(word, keep)| *word &= keep);
+        bytemuck::cast(words)
+    }
+
     pub fn reader(&self) -> Reader<'_> {
         Reader { states: self, index: 0, word: 0 }
+    }
+
+    pub fn editor(&mut self) -> Editor<'_> {
+        let mut next = 0;
+        let start = |&len: &u8| {
+            next += u32::from(len);
+            next - u32::from(len)
+        };
+        let starts = self.lens.iter().map(start).collect();
+        Editor { states: self, starts, edits: Vec::new() }
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (u64, State)> {
@@ -64,83 +98,101 @@ impl States {
         self.hashes.iter().enumerate().map(move |(index, &hash)| (hash, reader.read(index)))
     }
 
-    /// An empty list with room for as many as this has, and some more.
-    pub fn successor(&self, more: usize) -> Writer {
-        Writer(Self {
-            hashes: Vec::with_capacity(self.len() + more),
-            masks: Vec::with_capacity(self.len() + more),
-            words: Vec::with_capacity(self.words.len() + self.words.len() / 64 + more * WORDS / 4),
-            starts: Vec::new(),
-        })
+    /// Adds or replaces some vehicles, which come in order of hash.
+    pub fn merge(&mut self, more: impl Iterator<Item = (u64, State)>) {
+        self.edit(&Vec::from_iter(more.map(|(hash, state)| (hash, Some(state)))));
     }
 
-    /// The same with some more vehicles, which come in order of hash. They replace any that it has.
-    pub fn merged(self, more: impl ExactSizeIterator<Item = (u64, State)>) -> Self {
-        if more.len() == 0 {
-            return self;
+    /// The same, but it drops those that have no state.
+    fn edit(&mut self, edits: &[(u64, Option<State>)]) {
+        if edits.is_empty() {
+            return;
         }
-        let (mut all, mut reader, mut next) = (self.successor(more.len()), self.reader(), 0);
-        for (hash, state) in more {
-            let below = self.hashes[next..].iter().take_while(|&&it| it < hash).count();
-            all.copy(&mut reader, next..next + below);
-            all.push(hash, state);
-            next += below + usize::from(self.hashes.get(next + below) == Some(&hash));
+        // Any room to spare would be kept until the next round.
+        let (mut len, mut words, mut next) = (self.len(), self.words.len(), 0);
+        let mut places = Vec::with_capacity(edits.len());
+        for (hash, state) in edits {
+            let at = next + self.hashes[next..].iter().take_while(|&it| it < hash).count();
+            next = at + usize::from(self.hashes.get(at) == Some(hash));
+            len = len + usize::from(state.is_some()) - (next - at);
+            words += state.map_or(0, |it| len_of(&it.to_words()));
+            words -= words_in(&self.lens[at..next]);
+            places.push(at..next);
         }
-        all.copy(&mut reader, next..self.len());
-        all.finish()
+        let mut all = Self {
+            hashes: Vec::with_capacity(len),
+            lens: Vec::with_capacity(len),
+            words: Vec::with_capacity(words),
+            starts: Vec::new(),
+        };
+        let (mut index, mut word) = (0, 0);
+        for (replaced, (hash, state)) in places.into_iter().zip(edits) {
+            word += all.copy(self, index..replaced.start, word);
+            word += words_in(&self.lens[replaced.clone()]);
+            index = replaced.end;
+            state.inspect(|state| all.push(*hash, state));
+        }
+        all.copy(self, index..self.len(), word);
+        *self = Self { starts: starts_of(&all.lens), ..all };
+    }
+
+    fn push(&mut self, hash: u64, state: &State) {
+        debug_assert!(self.hashes.last() < Some(&hash));
+        let (words, len) = (state.to_words(), len_of(&state.to_words()));
+        self.hashes.push(hash);
+        self.lens.push(len as u8);
+        self.words.extend_from_slice(&words[..len]);
+    }
+
+    /// Adds some of another list's vehicles, given their first word. Returns how many words they have.
+    fn copy(&mut self, from: &Self, indices: Range<usize>, first: usize) -> usize {
+        let words = words_in(&from.lens[indices.clone()]);
+        self.hashes.extend_from_slice(&from.hashes[indices.clone()]);
+        self.lens.extend_from_slice(&from.lens[indices]);
+        self.words.extend_from_slice(&from.words[first..first + words]);
+        words
     }
 }
 
-/// Makes a list from vehicles that come in order of hash.
-#[derive(Default)]
-pub(crate) struct Writer(States);
+/// Changes states in place where their length stays the same, and all others at its finish.
+pub(crate) struct Editor<'a> {
+    states: &'a mut States,
+    /// Where each state's words begin.
+    starts: Vec<u32>,
+    edits: Vec<(u64, Option<State>)>,
+}
 
-impl Writer {
+impl Editor<'_> {
     #[inline]
-    fn make_room(&mut self, more: usize) {
-        let words = &mut self.0.words;
-        if words.capacity() - words.len() < more {
-            // Doubling would waste what the packing saves.
-            words.reserve_exact(more + words.len() / 16);
+    pub(super) fn front(&mut self, index: usize) -> &mut Front {
+        let words = &mut self.states.words[self.starts[index] as usize..];
+        words[..self.states.lens[index].into()].first_chunk_mut().expect("it is travelling")
+    }
+
+    pub fn get(&self, index: usize) -> State {
+        self.states.unpack(self.starts[index] as usize, self.states.lens[index])
+    }
+
+    pub fn set(&mut self, index: usize, state: State) {
+        let (words, len) = (state.to_words(), self.states.lens[index].into());
+        if len_of(&words) == len {
+            self.states.words[self.starts[index] as usize..][..len].copy_from_slice(&words[..len]);
+        } else {
+            self.edits.push((self.states.hashes[index], Some(state)));
         }
     }
 
-    #[inline]
-    pub fn push(&mut self, hash: u64, state: State) {
-        debug_assert!(self.0.hashes.last() < Some(&hash));
-        self.make_room(WORDS);
-        let States { hashes, masks, words, .. } = &mut self.0;
-        let (first, mut count, mut mask) = (words.len(), 0, 0);
-        words.extend_from_slice(&[0; WORDS]);
-        let kept: &mut [u32; WORDS] = words.last_chunk_mut().expect("they were just added");
-        // Which words are zero cannot be foreseen, so there is no branch on that.
-        for (at, word) in state.to_words().into_iter().enumerate() {
-            kept[count % WORDS] = word;
-            count += usize::from(word != 0);
-            mask |= u16::from(word != 0) << at;
-        }
-        words.truncate(first + count);
-        hashes.push(hash);
-        masks.push(mask);
+    pub fn add(&mut self, hash: u64, state: State) {
+        self.edits.push((hash, Some(state)));
     }
 
-    /// Adds some of another list's vehicles, as they are.
-    #[inline]
-    pub fn copy(&mut self, from: &mut Reader, indices: Range<usize>) {
-        if indices.is_empty() {
-            return;
-        }
-        let States { hashes, masks, words, .. } = from.states;
-        let first = from.seek(indices.start);
-        (from.index, from.word) = (indices.end, first + words_in(&masks[indices.clone()]));
-        self.make_room(from.word - first);
-        self.0.hashes.extend_from_slice(&hashes[indices.clone()]);
-        self.0.masks.extend_from_slice(&masks[indices]);
-        self.0.words.extend_from_slice(&words[first..from.word]);
+    pub fn remove(&mut self, index: usize) {
+        self.edits.push((self.states.hashes[index], None));
     }
 
-    pub fn finish(self) -> States {
-        States { starts: starts_of(&self.0.masks), ..self.0 }
+    pub fn finish(mut self) {
+        self.edits.sort_by_key(|(hash, _)| *hash);
+        self.states.edit(&self.edits);
     }
 }
 
@@ -153,41 +205,24 @@ pub(crate) struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    /// Where a state's words begin.
-    #[inline]
-    fn seek(&self, index: usize) -> usize {
-        if index == self.index {
-            return self.word;
-        }
-        let (States { masks, starts, .. }, noted) = (self.states, index / STRIDE);
-        starts[noted] as usize + words_in(&masks[noted * STRIDE..index])
-    }
-
     #[inline]
     pub fn read(&mut self, index: usize) -> State {
-        let (first, mask) = (self.seek(index), self.states.masks[index]);
-        let (rest, mut padded) = (&self.states.words[first..], [0; WORDS]);
-        let kept = rest.first_chunk::<WORDS>().unwrap_or_else(|| {
-            padded[..rest.len()].copy_from_slice(rest);
-            &padded
-        });
-        let (mut words, mut count) = ([0; WORDS], 0);
-        for (at, word) in words.iter_mut().enumerate() {
-            let is_kept = u32::from(mask >> at & 1);
-            *word = kept[count % WORDS] * is_kept;
-            count += is_kept as usize;
+        let (States { lens, starts, .. }, noted) = (self.states, index / STRIDE);
+        if index != self.index {
+            self.word = starts[noted] as usize + words_in(&lens[noted * STRIDE..index]);
         }
-        (self.index, self.word) = (index + 1, first + count);
-        State::from_words(words)
+        let state = self.states.unpack(self.word, lens[index]);
+        (self.index, self.word) = (index + 1, self.word + usize::from(lens[index]));
+        state
     }
 }
 
 /// The vehicles must come in order of hash.
 impl FromIterator<(u64, State)> for States {
     fn from_iter<I: IntoIterator<Item = (u64, State)>>(entries: I) -> Self {
-        let mut writer = Writer::default();
-        entries.into_iter().for_each(|(hash, state)| writer.push(hash, state));
-        writer.finish()
+        let mut all = Self::default();
+        entries.into_iter().for_each(|(hash, state)| all.push(hash, &state));
+        Self { starts: starts_of(&all.lens), ..all }
     }
 }
 
@@ -196,37 +231,71 @@ impl<'de> Deserialize<'de> for States {
         #[derive(Deserialize)]
         struct Saved(
             #[serde(with = "format::plain")] Vec<u64>,
-            #[serde(with = "format::plain")] Vec<u16>,
+            #[serde(with = "format::plain")] Vec<u8>,
             #[serde(with = "format::plain")] Vec<u32>,
         );
-        let Saved(hashes, masks, words) = Saved::deserialize(from)?;
-        if hashes.len() != masks.len() || words_in(&masks) != words.len() {
+        let Saved(hashes, lens, words) = Saved::deserialize(from)?;
+        let is_too_long = |&len: &u8| usize::from(len) > WORDS;
+        if hashes.len() != lens.len()
+            || lens.iter().any(is_too_long)
+            || words_in(&lens) != words.len()
+        {
             return Err(D::Error::custom("the states' lists do not match"));
         }
-        Ok(Self { starts: starts_of(&masks), hashes, masks, words })
+        Ok(Self { starts: starts_of(&lens), hashes, lens, words })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use rand::prelude::*;
 
     use super::*;
 
+    fn any_state(rng: &mut StdRng) -> State {
+        let zero_share = rng.random_range(0..5) as f64 / 4.0;
+        let lane = |_| if rng.random_bool(zero_share) { 0 } else { rng.random() };
+        bytemuck::cast::<[u16; 32], State>(std::array::from_fn(lane))
+    }
+
     #[test]
     fn any_state_comes_back_as_it_was_in_any_order_and_after_saving() {
         let rng = &mut StdRng::seed_from_u64(1);
-        let mut state = |zero_share: f64| {
-            let lane = |_| if rng.random_bool(zero_share) { 0 } else { rng.random() };
-            bytemuck::cast::<[u16; 32], State>(std::array::from_fn(lane))
-        };
-        let entries = Vec::from_iter((0..1_000).map(|hash| (hash, state((hash % 5) as f64 / 4.0))));
+        let entries = Vec::from_iter((0..1_000).map(|hash| (hash, any_state(rng))));
         let states = States::from_iter(entries.iter().copied());
         let loaded: States = postcard::from_bytes(&postcard::to_stdvec(&states).unwrap()).unwrap();
         assert!(loaded == states && loaded.iter().eq(entries.iter().copied()));
         let mut reader = states.reader();
         for index in (0..3_000).map(|_| rng.random_range(0..entries.len())) {
             assert_eq!(reader.read(index), entries[index].1);
+        }
+    }
+
+    #[test]
+    fn edits_give_the_same_list_as_a_fresh_start() {
+        let rng = &mut StdRng::seed_from_u64(2);
+        let (mut states, mut expected) = (States::default(), BTreeMap::new());
+        for _ in 0..50 {
+            let hashes = states.hashes.clone();
+            let mut editor = states.editor();
+            for (index, hash) in hashes.into_iter().enumerate() {
+                if rng.random_bool(0.1) {
+                    editor.remove(index);
+                    expected.remove(&hash);
+                } else if rng.random() {
+                    expected.insert(hash, any_state(rng));
+                    editor.set(index, expected[&hash]);
+                }
+            }
+            for _ in 0..30 {
+                let (hash, state) = (rng.random(), any_state(rng));
+                editor.add(hash, state);
+                expected.insert(hash, state);
+            }
+            editor.finish();
+            assert_eq!(states, States::from_iter(expected.clone()));
         }
     }
 }

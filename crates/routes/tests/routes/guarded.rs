@@ -11,9 +11,7 @@ use crate::world::{DETOUR, Drive, ROAD, World};
 
 /// What shards with a billion more vehicles would add to a slice's lesson.
 fn rest_of_the_fleet() -> Lesson {
-    let (census, nothing) =
-        (Census { vehicles: 1 << 30, ..Census::default() }, [0_u8; 0].as_slice());
-    Lesson::from_bytes(&postcard::to_stdvec(&(nothing, nothing, census, nothing)).unwrap())
+    Lesson::of_census(Census { vehicles: 1 << 30, ..Census::default() })
 }
 
 /// The alerts about a detour, after thirty usual trips by trucks that were named as guarded so long before.

@@ -1,30 +1,33 @@
 //! The change that an assessment makes to the trips, as every copy applies it.
 
 use bytemuck::Zeroable;
-use convoy_core::prefetch::prefetch;
 
 use super::{Assessment, PREFETCH_VIEWS, Pass, mark};
 use crate::format;
 use crate::knowledge::Knowledge;
-use crate::trips::state::{State, flag, write_number};
+use crate::trips::change::write_number;
+use crate::trips::state::{State, flag};
 use crate::trips::{Fleet, Note, Outcome, Trips};
 
 /// What takes each recorder's trail to the slice's end.
 fn grow_trails(pass: &Pass, assessment: &Assessment) -> Vec<(u32, Note)> {
-    let recorders = assessment.due.iter().filter(|due| due.records.is_some());
-    let recorders = Vec::from_iter(recorders);
-    let mut notes = Vec::with_capacity(recorders.len());
+    let recorders = assessment.due.iter().filter_map(|due| Some((due.records?, due.at)));
+    let mut recorders = Vec::from_iter(recorders);
+    recorders.sort_unstable_by_key(|(index, _)| *index);
+    let (mut notes, mut trails) = (Vec::with_capacity(recorders.len()), pass.batch.trails.iter());
     for some in recorders.chunks(PREFETCH_VIEWS) {
-        let trails = Vec::from_iter(some.iter().map(|due| &pass.batch.trails[&due.hash]));
-        trails.iter().for_each(|trail| prefetch(&raw const trail.last));
-        pass.fleet.expect_views(&Vec::from_iter(some.iter().map(|due| due.at)));
-        for (due, trail) in some.iter().zip(trails) {
-            let note = match pass.scene.steps(trail, due.at as usize) {
+        pass.fleet.expect_views(&Vec::from_iter(some.iter().map(|(_, at)| *at)));
+        let tips = Vec::from_iter(some.iter().map(|&(index, _)| {
+            let hash = pass.batch.states.hashes()[index as usize];
+            trails.find(|(of, _)| *of == hash).expect("it is being recorded").1.tip()
+        }));
+        for (&(index, at), tip) in some.iter().zip(tips) {
+            let note = match pass.scene.steps(tip, at as usize) {
                 Some(steps) if steps.is_empty() => continue,
                 Some(steps) => Note::TrailGrew(steps),
                 None => Note::TrailEnded,
             };
-            notes.push((due.records.expect("it records"), note));
+            notes.push((index, note));
         }
     }
     notes
@@ -41,8 +44,7 @@ impl Trips {
         let pass = Pass::new(self, assessment.slice, fleet, knowledge);
         let grown = grow_trails(&pass, assessment);
         let overfull = grown.iter().filter(|(_, note)| matches!(note, Note::TrailEnded));
-        let mut overfull = Vec::from_iter(overfull.map(|(index, _)| *index as usize));
-        overfull.sort_unstable();
+        let overfull = Vec::from_iter(overfull.map(|(index, _)| *index as usize));
 
         let mut changes = Vec::with_capacity(assessment.changes.len() + assessment.looked.len());
         let (mut removed, mut next) = (Vec::new(), 0);
@@ -76,9 +78,8 @@ impl Trips {
         }
 
         // A vehicle's own notes keep their order, and the growth of its trail comes last.
-        let mut notes = Vec::from_iter(&assessment.notes);
+        let mut notes = Vec::from_iter(assessment.notes.iter().chain(&grown));
         notes.sort_by_key(|(index, _)| *index);
-        notes.extend(&grown);
         let added = newcomers.iter().map(|(hash, _)| *hash).collect();
         let outcome =
             Outcome { slice: assessment.slice, added, changes: changes.into(), removed, notes };
