@@ -49,6 +49,9 @@ pub struct Knowledge {
     /// Whether no trip is handed in before its end, as when trips are sought to seed another model.
     #[serde(skip)]
     pub waits_for_ends: bool,
+    /// Whether no look takes a short cut. That only costs time, and lets tests show that it changes nothing.
+    #[serde(skip)]
+    pub looks_in_full: bool,
 }
 
 /// What the knowledge has gained since format 4.
@@ -83,6 +86,7 @@ impl Knowledge {
             annex: KnowledgeAnnex::default(),
             former_bytes: 0,
             waits_for_ends: false,
+            looks_in_full: false,
         }
     }
 

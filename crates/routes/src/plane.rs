@@ -6,6 +6,7 @@ use convoy_core::geo::{METRES_PER_E7, cos_lat, wrap_lon};
 /// Metres east and north of a frame's zero.
 pub(crate) type Spot = [f32; 2];
 
+#[inline]
 pub(crate) fn spot(zero: Point, point: Point) -> Spot {
     zero.offset_m(point).map(|metres| metres as f32)
 }
@@ -21,15 +22,18 @@ pub(crate) fn point(zero: Point, [east, north]: Spot) -> Point {
     }
 }
 
+#[inline]
 pub(crate) fn distance_m(a: Spot, b: Spot) -> f32 {
     let (east, north) = (a[0] - b[0], a[1] - b[1]);
     (east * east + north * north).sqrt()
 }
 
+#[inline]
 pub(crate) fn length_m(spot: Spot) -> f32 {
     distance_m(spot, [0.0; 2])
 }
 
+#[inline]
 pub(crate) fn between(a: Spot, b: Spot, share: f32) -> Spot {
     [a[0] + (b[0] - a[0]) * share, a[1] + (b[1] - a[1]) * share]
 }

@@ -32,11 +32,13 @@ impl Segments {
         self.slice
     }
 
+    #[inline]
     pub fn segments(&self) -> &[Segment] {
         &self.segments
     }
 
     /// For each segment, a number that no other vehicle of any shard has in this slice.
+    #[inline]
     pub fn keys(&self) -> &[u32] {
         &self.keys
     }

@@ -52,6 +52,7 @@ pub(crate) struct Stretch {
 }
 
 /// A square's row and column, with two bits to spare below them.
+#[inline]
 fn square(point: Point, side_e7: i32) -> u64 {
     let row = point.lat_e7.div_euclid(side_e7);
     let squeeze = cos_lat(f64::from(row) * f64::from(side_e7)) / f64::from(side_e7);
@@ -70,6 +71,7 @@ impl Stretch {
         Self { square: 1 << 50 | 2, origin: 0 }
     }
 
+    #[inline]
     pub fn new(point: Point, heading: u8) -> Self {
         Self { square: square(point, CELL_E7) | u64::from(heading), origin: 0 }
     }
@@ -187,6 +189,7 @@ pub(crate) struct Conditions {
 }
 
 impl Conditions {
+    #[inline]
     pub fn get(&self, stretch: Stretch, now_ms: Millis) -> Option<&Condition> {
         self.stretches.get(&stretch).filter(|condition| condition.is_remembered(stretch, now_ms))
     }

@@ -7,6 +7,7 @@
 
 mod ahead;
 mod alert;
+mod alone;
 mod closure;
 mod company;
 mod pace;
@@ -75,6 +76,7 @@ pub(crate) struct Scene<'a> {
     /// Among the vehicles from an origin without habits, and among the others.
     novelty_bits: [f32; 2],
     waits_for_ends: bool,
+    pub takes_short_cuts: bool,
     has_outage: bool,
     batch: &'a Batch,
     /// The length of the view that the latest look asked for, if it did.
@@ -108,6 +110,7 @@ impl<'a> Scene<'a> {
             ),
             novelty_bits: knowledge.novelty_bits(),
             waits_for_ends: knowledge.waits_for_ends,
+            takes_short_cuts: !knowledge.looks_in_full,
             has_outage: knowledge.conditions.has_outage(knowledge.census().travelling, round),
             batch,
             viewed: Cell::new(None),
@@ -117,6 +120,18 @@ impl<'a> Scene<'a> {
     /// Not yet in a slice of cluster version 4, which may have been published before an upgrade.
     fn times_between_fixes(&self) -> bool {
         self.fleet.edition() >= Edition::Fifth
+    }
+
+    /// How far from its anchor a vehicle can be.
+    #[inline]
+    fn reach_m(&self, state: &State) -> f32 {
+        let unseen_s = state.still_s.saturating_add(state.missed_s) as f32;
+        1_000.0 + self.settings.speed_mps_max as f32 * (unseen_s + f32::from(self.look_s))
+    }
+
+    fn is_turn_for_a_piece(&self, hash: u64) -> bool {
+        let turn = (hash >> 32).wrapping_add(self.round as u64);
+        turn.is_multiple_of(PIECE_S / u64::from(self.look_s))
     }
 
     fn view(&self, at: usize) -> Vec<Fix> {
@@ -227,9 +242,7 @@ impl<'a> Look<'a> {
     }
 
     fn track(&mut self) -> Option<State> {
-        let unseen_s = self.state.still_s.saturating_add(self.state.missed_s) as f32;
-        let reach_m = 1_000.0
-            + self.scene.settings.speed_mps_max as f32 * (unseen_s + f32::from(self.scene.look_s));
+        let reach_m = self.scene.reach_m(&self.state);
         let anchor = self.state.anchor();
         let offset = self.seen.map(|(_, point)| (point, plane::spot(anchor, point)));
         match offset.map(|(to, offset)| (to, offset, plane::length_m(offset))) {
@@ -309,9 +322,8 @@ impl<'a> Look<'a> {
 
     /// Hands in the trail so far, now and then, and starts the next piece at its end.
     fn teach_piece(&mut self) {
-        let turn = (self.hash >> 32).wrapping_add(self.scene.round as u64);
         if self.state.has(flag::PIECEWISE)
-            && turn.is_multiple_of(PIECE_S / u64::from(self.scene.look_s))
+            && self.scene.is_turn_for_a_piece(self.hash)
             && self.state.has(flag::RECORDING)
             && let Some(trail) = self.scene.batch.trails.find(self.hash)
             && let (first, last) = (trail.first(), trail.tip().last)
@@ -418,8 +430,12 @@ impl<'a> Look<'a> {
             }
             return;
         }
-        let verdict =
-            if self.state.has(flag::SCORED) { self.judge_stop() } else { Default::default() };
+        // Until a stop is long, the verdict only decides whether the vehicle counts as queueing.
+        let may_queue = self.has_company()
+            || self.scene.conditions.get(self.stretch(), self.scene.now_ms).is_some();
+        let is_judged = stopped_s >= STOP_S || may_queue && self.may_be_usual_stop();
+        let is_judged = is_judged && self.state.has(flag::SCORED);
+        let verdict = if is_judged { self.judge_stop() } else { Default::default() };
         let is_usual = verdict.is_known && !verdict.is_odd();
         let is_queueing = !is_usual && self.queue(self.has_company());
         if stopped_s < STOP_S || is_queueing {

@@ -16,11 +16,12 @@ use super::tracker::JITTER_M;
 use super::{Look, Move, PAUSE_S};
 use crate::conditions::{Stretch, Votes};
 use crate::model::{
-    CELL_M, FLOWS_MAX, Flow, HABIT_TRIPS, STRETCH_M, Usual, YARD_M, headings, kind, opposite,
+    CELL_M, FLOWS_MAX, Flow, HABIT_TRIPS, Posting, STRETCH_M, Usual, YARD_M, headings, kind,
+    opposite,
 };
 use crate::novelty::Novelty;
 use crate::plane;
-use crate::trips::state::{flag, note, onto_the_map};
+use crate::trips::state::{State, flag, note, onto_the_map};
 
 /// The evidence that raises an alert, in a fleet of middling novelty: a chance of about 1 in 90.
 const NEWS_BITS: f32 = 6.5;
@@ -53,6 +54,8 @@ const CUT_SHARE: f32 = 0.125;
 const PASSED_M: f64 = 1_000.0;
 /// So many moves in a row with its company end an episode.
 const REJOIN_LOOKS: u8 = 4;
+/// What trips do where they stop.
+const STOPS: u8 = 1 << kind::STAY | 1 << kind::START;
 
 /// The points of some fixes from the last one before an instant, at least so far apart.
 fn track_since(fixes: &[Fix], since_ms: Millis, leg_m: f64) -> Vec<Point> {
@@ -66,6 +69,12 @@ fn track_since(fixes: &[Fix], since_ms: Millis, leg_m: f64) -> Vec<Point> {
 fn headings_at(track: &[Point], at: usize) -> u8 {
     let since = |back: usize| headings(plane::spot(track[at.saturating_sub(back)], track[at]));
     since(1) | since(2)
+}
+
+/// Whether a vehicle that has come to a point has left the last one that it passed far enough behind.
+#[inline]
+pub(super) fn has_passed(state: &State, point: Point) -> bool {
+    onto_the_map(state.passed()[0]).distance_m2(point) > PASSED_M * PASSED_M
 }
 
 fn by_bits(a: &Verdict, b: &Verdict) -> Ordering {
@@ -247,7 +256,7 @@ impl<'a> Look<'a> {
 
     /// Notes that it has come to a point by a usual road.
     fn pass(&mut self, point: Point) {
-        if self.passed()[0].distance_m2(point) > PASSED_M * PASSED_M {
+        if has_passed(&self.state, point) {
             self.state.pass(point);
         }
     }
@@ -457,6 +466,14 @@ impl<'a> Look<'a> {
         }
     }
 
+    /// Whether enough of the fleet stop where it is for [`Self::judge_stop`] to find that known.
+    pub(super) fn may_be_usual_stop(&self) -> bool {
+        let mut trips = 0;
+        let count = |it: Posting| trips += u32::from(it.trips());
+        self.scene.model.postings(self.state.anchor(), STOPS, HABIT_TRIPS.into(), count);
+        trips >= HABIT_TRIPS.into()
+    }
+
     /// Judges standing where it is. A place that trips start from is as good a stop as one where they stay.
     pub(super) fn judge_stop(&mut self) -> Verdict {
         if self.state.streak == 0 {
@@ -464,7 +481,7 @@ impl<'a> Look<'a> {
         }
         let anchor = self.state.anchor();
         let is_among_stranded = self.is_among_stranded(anchor);
-        let stops = if is_among_stranded { 0 } else { 1 << kind::STAY | 1 << kind::START };
+        let stops = if is_among_stranded { 0 } else { STOPS };
         let judge = |way| {
             let mut company = Company::of(self.scene.model, way);
             // Trips that fell silent here may have stopped, with their trackers switched off.

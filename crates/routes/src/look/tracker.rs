@@ -33,13 +33,13 @@ const NO_MOVE_E7: u32 = (0.7 * MOVE_M as f64 / convoy_core::geo::METRES_PER_E7) 
 const SMOOTH_M: f32 = 0.3;
 
 /// All that a look reads of a segment.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Sighting {
     pub point: Point,
     /// Whether it is reckoned, or for another reason as uncertain as can be.
     pub is_vague: bool,
     /// Whether the segment's ends are the same to the bit, and whether they are near each other.
-    is_frozen: bool,
+    pub(super) is_frozen: bool,
     pub is_short: bool,
     /// A straggler's next fix shortens its view, so the view's length alone cannot tell that a look is stale.
     is_straggler: bool,

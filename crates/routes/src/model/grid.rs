@@ -144,6 +144,19 @@ impl Cell {
     }
 }
 
+/// The least and the most latitude, and longitude, of the points that have a cell of a tile [round](Cell::around) them.
+pub(crate) fn surroundings(tile: TileId) -> [[i32; 2]; 2] {
+    /// From the tile's corner, in 256ths of a cell, with some to spare for rounding.
+    const REACH: [i32; 2] = [-130, 1_024 + 130];
+    let (tile_row, tile_column) = (tile as i32 >> 16, tile as i32 & 0xffff);
+    let lat_e7 = |by: i32| ((i64::from((tile_row << 10) + by) * i64::from(CELL_E7)) >> 8) as i32;
+    let lon_e7 = |by: i32| {
+        let east_e7 = f64::from((tile_column << 10) + by) / 256.0 / squeeze(tile_row).max(0.0);
+        (east_e7 - f64::from(LON_E7_MAX)) as i32
+    };
+    [REACH.map(lat_e7), REACH.map(lon_e7)]
+}
+
 /// A cell has sixteen *patches*. Returns the bit of the one that holds a place within it.
 #[inline]
 pub(crate) fn patch([east, north]: [u8; 2]) -> u16 {
@@ -160,12 +173,14 @@ pub(crate) fn middle(patches: u16) -> [u8; 2] {
 }
 
 /// The nearest of east, north, west and south, as 0 to 3.
+#[inline]
 pub(crate) fn heading([east, north]: Spot) -> u8 {
     if east.abs() >= north.abs() { 2 * u8::from(east < 0.0) } else { 1 + 2 * u8::from(north < 0.0) }
 }
 
 /// Where a line through a place within a cell crosses the cell's middle, sideways to a heading, in 256ths
 /// of a cell. That tells parallel streets apart.
+#[inline]
 pub(crate) fn across(within: [i32; 2], direction: Spot, heading: u8) -> i16 {
     let [along, aside] = if heading.is_multiple_of(2) { [0, 1] } else { [1, 0] };
     let slope = (direction[aside] / direction[along]).clamp(-3.0, 3.0);
@@ -173,6 +188,7 @@ pub(crate) fn across(within: [i32; 2], direction: Spot, heading: u8) -> i16 {
 }
 
 /// The headings that the road of a move may have, a bit for each.
+#[inline]
 pub(crate) fn headings([east, north]: Spot) -> u8 {
     let least = SIDEWAYS_SHARE * east.abs().max(north.abs());
     (0..)
@@ -182,6 +198,7 @@ pub(crate) fn headings([east, north]: Spot) -> u8 {
 }
 
 /// The opposites of a set of headings.
+#[inline]
 pub(crate) fn opposite(headings: u8) -> u8 {
     (headings << 2 | headings >> 2) & 15
 }

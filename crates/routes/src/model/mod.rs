@@ -10,6 +10,7 @@
 
 mod calls;
 mod cell;
+mod coverage;
 mod districts;
 mod grid;
 mod learn;
@@ -239,9 +240,17 @@ impl Model {
 
     #[inline]
     pub(crate) fn around(&self, point: Point) -> Around<'_> {
-        let mut around = Around([None; 4]);
-        for (place, found) in around.0.iter_mut().zip(self.with_tiles(Cell::around(point))) {
-            *place = Some(found);
+        self.with_cells(Cell::around(point))
+    }
+
+    #[inline]
+    fn with_cells(&self, cells: [Cell; 4]) -> Around<'_> {
+        let (mut around, mut tile) = (Around([None; 4]), None);
+        for (at, cell) in cells.iter().enumerate() {
+            if at == 0 || cell.tile != cells[at - 1].tile {
+                tile = self.tiles.get(cell.tile);
+            }
+            around.0[at] = tile.map(|tile| (tile, cell.index));
         }
         around
     }
@@ -352,6 +361,33 @@ impl Model {
         self.tiles.get(Cell::of(point).tile).is_some()
     }
 
+    /// For each of some points, whether any trip has driven round it with one of some headings.
+    pub(crate) fn are_driven(&self, places: &[(Point, u8)]) -> Vec<bool> {
+        let mut cells = Vec::with_capacity(places.len());
+        for (at, &(point, _)) in places.iter().enumerate() {
+            if self.may_know(point) {
+                let (_, around) = cells.push_mut((at, Cell::around(point)));
+                around.iter().for_each(|cell| self.tiles.prefetch(cell.tile));
+            }
+        }
+        let mut found = Vec::with_capacity(cells.len());
+        for (at, cells) in cells {
+            let (_, around) = found.push_mut((at, self.with_cells(cells)));
+            around.0.iter().flatten().for_each(|(tile, _)| tile.prefetch_head());
+        }
+        let mut are_driven = vec![false; places.len()];
+        for (at, around) in found {
+            are_driven[at] = !around.lacks(places[at].1);
+        }
+        are_driven
+    }
+
+    /// If not, it knows nothing round a point.
+    #[inline]
+    pub(crate) fn may_know(&self, point: Point) -> bool {
+        self.tiles.coverage.may_have(point)
+    }
+
     /// How many flows start by a point, and how many trips.
     pub(crate) fn starts(&self, point: Point) -> (u32, u32) {
         let (mut flows, mut trips) = (0, 0);
@@ -386,7 +422,9 @@ impl Model {
     /// for the tile. Taken together, those waits overlap.
     pub(crate) fn prefetch(&self, points: &[Point]) {
         let mut cells = Vec::with_capacity(2 * points.len());
-        points.iter().for_each(|&point| Site::of(point).add_one_cell_a_tile(&mut cells));
+        for &point in points.iter().filter(|&&point| self.may_know(point)) {
+            Site::of(point).add_one_cell_a_tile(&mut cells);
+        }
         self.prefetch_cells(&cells);
     }
 

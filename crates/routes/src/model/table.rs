@@ -5,6 +5,7 @@
 
 use convoy_core::prefetch::prefetch;
 
+use super::coverage::Coverage;
 use super::grid::TileId;
 use super::tile::Tile;
 
@@ -15,6 +16,7 @@ const EIGHTHS_MAX: usize = 5;
 pub(super) struct Table {
     places: Vec<Option<(TileId, Tile)>>,
     len: usize,
+    pub coverage: Coverage,
 }
 
 impl Table {
@@ -62,16 +64,21 @@ impl Table {
             self.rebuild(self.len + self.len / 2 + 8);
         }
         let at = self.place(id);
-        self.len += usize::from(self.places[at].is_none());
+        if self.places[at].is_none() {
+            self.len += 1;
+            self.coverage.add(id);
+        }
         &mut self.places[at].get_or_insert_with(|| (id, new())).1
     }
 
     /// Places the tiles afresh, with room for so many.
     fn rebuild(&mut self, room: usize) {
         let places = vec![None; room * 8 / EIGHTHS_MAX + 1];
+        self.coverage = Coverage::with_room(room + 1);
         for (id, tile) in std::mem::replace(&mut self.places, places).into_iter().flatten() {
             let at = self.place(id);
             self.places[at] = Some((id, tile));
+            self.coverage.add(id);
         }
     }
 

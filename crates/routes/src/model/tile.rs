@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
-use convoy_core::prefetch::prefetch_slice;
+use convoy_core::prefetch::{prefetch, prefetch_slice};
 
 use super::calls::Call;
 use super::cell::{Flow, Posting, Road, Visit, kind};
@@ -167,6 +167,11 @@ impl Tile {
     #[inline]
     pub fn prefetch(&self) {
         prefetch_slice(&self.0[..self.0.len().min(PREFETCHED_WORDS)]);
+    }
+
+    #[inline]
+    pub fn prefetch_head(&self) {
+        prefetch(self.0.as_ptr());
     }
 
     #[inline]

@@ -34,7 +34,11 @@ impl Trips {
 }
 
 impl Batch {
-    pub(super) fn destination(&self, hash: u64) -> Option<&Declared> {
+    #[inline]
+    pub(crate) fn destination(&self, hash: u64) -> Option<&Declared> {
+        if self.declared.is_empty() {
+            return None;
+        }
         self.declared.range(keys(hash)).next().map(|it| it.1)
     }
 

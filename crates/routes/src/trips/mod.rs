@@ -69,29 +69,39 @@ pub trait Fleet {
 pub struct ShardFleet<'a> {
     shard: &'a Shard,
     segments: Cow<'a, Segments>,
-    stragglers: Vec<u32>,
+    /// A bit for each segment, up to the last straggler's.
+    stragglers: Vec<u64>,
 }
 
 impl<'a> ShardFleet<'a> {
     pub fn new(shard: &'a Shard, segments: &'a Segments) -> Self {
-        let (segments, stragglers) = if shard.settings().routes {
+        let (segments, keys) = if shard.settings().routes {
             shard.with_stragglers(segments)
         } else {
             (Cow::Borrowed(segments), Vec::new())
         };
+        let mut stragglers = Vec::new();
+        for key in keys {
+            let at = segments.keys().partition_point(|&it| it < key);
+            stragglers.resize(at / 64 + 1, 0);
+            stragglers[at / 64] |= 1 << (at % 64);
+        }
         Self { shard, segments, stragglers }
     }
 }
 
 impl Fleet for ShardFleet<'_> {
+    #[inline]
     fn keys(&self) -> &[u32] {
         self.segments.keys()
     }
 
+    #[inline]
     fn segments(&self) -> &[Segment] {
         self.segments.segments()
     }
 
+    #[inline]
     fn vehicle(&self, at: usize) -> &[u8] {
         self.shard.vehicle_of(self.segments.keys()[at])
     }
@@ -105,8 +115,9 @@ impl Fleet for ShardFleet<'_> {
         }
     }
 
+    #[inline]
     fn is_straggler(&self, at: usize) -> bool {
-        self.stragglers.binary_search(&self.keys()[at]).is_ok()
+        self.stragglers.get(at / 64).is_some_and(|bits| bits >> (at % 64) & 1 == 1)
     }
 
     fn smooth_view(&self, at: usize) -> Option<Vec<Fix>> {
@@ -179,7 +190,7 @@ pub struct Trips {
 }
 
 /// A vehicle's hash, and its batch. The seed keeps it apart from the hash that picks a shard.
-#[inline]
+#[inline(always)]
 fn deal(vehicle: &[u8], batches: usize) -> (u64, usize) {
     let hash = xxh3_64_with_seed(vehicle, 0x7472_6970);
     (hash, ((u64::from(hash as u32) * batches as u64) >> 32) as usize)

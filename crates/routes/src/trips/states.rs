@@ -60,6 +60,15 @@ impl States {
         self.hashes.binary_search(&hash).ok()
     }
 
+    /// The first index, from one on, whose hash is not below another. It is quick if that is near.
+    pub fn first_from(&self, mut from: usize, hash: u64) -> usize {
+        let mut step = 8;
+        while self.hashes.get(from + step).is_some_and(|&it| it < hash) {
+            (from, step) = (from + step, 2 * step);
+        }
+        from + self.hashes[from..self.len().min(from + step)].partition_point(|&it| it < hash)
+    }
+
     pub fn get(&self, index: usize) -> State {
         self.reader().read(index)
     }

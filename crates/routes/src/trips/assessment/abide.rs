@@ -47,7 +47,7 @@ impl Trips {
         let differing = BTreeSet::from_iter(differing.copied());
         assessment.take_back(batch, |hash| differing.contains(&hash));
         for due in assessment.due.iter_mut().filter(|due| differing.contains(&due.hash)) {
-            due.records = None;
+            due.set_records(None);
         }
         for hash in differing {
             let Some(index) = batch.states.find(hash) else { continue };

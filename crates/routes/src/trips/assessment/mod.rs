@@ -7,18 +7,19 @@
 //! No event depends on a trail. So trails grow only in the outcome: once, and after the alerts.
 
 mod abide;
+mod due;
 mod outcome;
 
-use convoy_core::prefetch::load_together;
+use convoy_core::prefetch::prefetch;
 use convoy_core::{Slice, TripEvent, hash_prefix};
-use smallvec::SmallVec;
 
+use self::due::{Due, Seen};
 use super::state::{State, flag, note};
-use super::{Batch, Fleet, Note, Trips, deal, has_lapsed};
+use super::{Batch, Fleet, Note, Trips, has_lapsed};
 use crate::conditions::{Stretch, Votes};
 use crate::knowledge::Knowledge;
 use crate::lesson::{Census, Lesson, Report};
-use crate::look::{Look, Needs, Scene, Sighting, still_parked};
+use crate::look::{Look, Needs, Scene, still_parked};
 use crate::model::Stop;
 use crate::quota::Reach;
 use crate::trail::Journey;
@@ -27,20 +28,6 @@ use crate::trail::Journey;
 const PREFETCH_LOOKS: usize = 64;
 /// And so many views that are read alone.
 const PREFETCH_VIEWS: usize = 32;
-
-/// A vehicle of the slice's batch that has a segment.
-#[derive(Clone, Copy)]
-struct Due {
-    hash: u64,
-    /// The index of its segment.
-    at: u32,
-    /// All that a look reads of that segment.
-    end: Sighting,
-    /// How many fixes its view had, if the look asked.
-    viewed: Option<u32>,
-    /// The index of its state, if its trail is to grow.
-    records: Option<u32>,
-}
 
 /// The bits of [`Looked::marks`].
 mod mark {
@@ -68,8 +55,8 @@ impl Looked {
     }
 }
 
-/// A vehicle to look at: its index in the batch, and among those due if it is.
-type Turn = (u32, Option<u32>);
+/// A vehicle to look at: its index in the batch, and where it is seen if it is due.
+type Turn = (u32, Option<Seen>);
 
 #[derive(Default)]
 pub struct Assessment {
@@ -119,41 +106,29 @@ impl Trips {
         }
         let mut pass = Pass::new(self, slice, fleet, knowledge);
         let batch = pass.batch;
-        let mut due = Vec::with_capacity(fleet.keys().len() / self.batches.len() * 17 / 16);
-        due.extend((0..fleet.keys().len()).filter_map(|at| self.due(slice, fleet, at)));
-        let mut order = Vec::from_iter(due.iter().zip(0u32..).map(|(due, at)| (due.hash, at)));
-        order.sort_unstable_by_key(|(hash, _)| *hash);
-        order.dedup_by_key(|(hash, _)| *hash);
-
+        let due = self.all_due(slice, fleet);
+        let order = due::by_hash(&due);
         let mut assessment = Assessment {
             slice,
             keys: fleet.keys().to_vec(),
             due,
             looked: vec![Looked::default(); batch.states.len()],
-            changes: Vec::with_capacity(8 * batch.states.len()),
+            changes: Vec::with_capacity(3 * batch.states.len()),
             declared: batch.declared.len() as u64,
             reach: Reach::of(knowledge.settings()),
             ..Assessment::default()
         };
         let (mut order, mut newcomers) = (order.into_iter().peekable(), Vec::new());
         let turns = (0..).zip(batch.states.hashes()).map(|(index, &hash)| {
-            while let Some((_, due)) = order.next_if(|(of, _)| *of < hash) {
-                newcomers.push(due);
+            while let Some(seen) = order.next_if(|it| it.hash < hash) {
+                newcomers.push(seen.due);
             }
-            (index, order.next_if(|(of, _)| *of == hash).map(|(_, due)| due))
+            (index, order.next_if(|it| it.hash == hash))
         });
         assessment.look_at(&mut pass, turns);
-        newcomers.extend(order.map(|(_, due)| due));
+        newcomers.extend(order.map(|seen| seen.due));
         assessment.welcome(&pass, &newcomers);
         assessment
-    }
-
-    #[inline]
-    fn due(&self, slice: Slice, fleet: &impl Fleet, at: usize) -> Option<Due> {
-        let (hash, batch) = deal(fleet.vehicle(at), self.batches.len());
-        let due =
-            || Due { hash, at: at as u32, end: end_of(fleet, at), viewed: None, records: None };
-        (batch == self.batch_of(slice)).then(due)
     }
 
     /// Makes an earlier assessment equal to a fresh one, by looking again only at the vehicles
@@ -172,82 +147,24 @@ impl Trips {
         let batch = pass.batch;
         earlier
             .take_back(batch, |hash| stale.binary_search_by_key(&hash, |(hash, _)| *hash).is_ok());
-        let mut newcomers = Vec::new();
-        let turns = stale.iter().filter_map(|&(hash, due)| {
-            let index = batch.states.find(hash);
-            newcomers.extend(due.filter(|_| index.is_none()));
-            Some((index? as u32, due))
-        });
-        earlier.look_at(&mut pass, turns);
+        let (mut turns, mut newcomers, mut from) = (Vec::new(), Vec::new(), 0);
+        for (hash, due) in stale {
+            let seen = due.map(|index| {
+                let due = &mut earlier.due[index as usize];
+                due.set_viewed(None);
+                due.set_records(None);
+                due.seen(index)
+            });
+            from = batch.states.first_from(from, hash);
+            if batch.states.hashes().get(from) == Some(&hash) {
+                turns.push((from as u32, seen));
+            } else {
+                newcomers.extend(due);
+            }
+        }
+        earlier.look_at(&mut pass, turns.into_iter());
         earlier.welcome(&pass, &newcomers);
     }
-
-    /// Brings the lists of keys and of vehicles due up to date. Returns the vehicles whose looks no
-    /// longer stand, each with its index among those due, if it still is.
-    fn restock(&self, earlier: &mut Assessment, fleet: &impl Fleet) -> Vec<(u64, Option<u32>)> {
-        let mut stale = Vec::new();
-        if earlier.keys != fleet.keys() {
-            self.match_keys(earlier, fleet, &mut stale);
-        }
-        let mut viewers = Vec::new();
-        for (index, due) in (0..).zip(&mut earlier.due) {
-            let end = end_of(fleet, due.at as usize);
-            if std::mem::replace(&mut due.end, end) != end {
-                stale.push((due.hash, Some(index)));
-            } else if due.viewed.is_some() {
-                viewers.push(index);
-            }
-        }
-        for some in viewers.chunks(PREFETCH_VIEWS) {
-            let due = |index: &u32| earlier.due[*index as usize];
-            fleet.expect_views(&Vec::from_iter(some.iter().map(|index| due(index).at)));
-            let has_grown = |index: &&u32| {
-                due(index).viewed != Some(fleet.view_len(due(index).at as usize) as u32)
-            };
-            stale.extend(some.iter().filter(has_grown).map(|it| (due(it).hash, Some(*it))));
-        }
-        stale
-    }
-
-    /// Takes in the vehicles that have gained a segment, and drops those that have lost theirs.
-    fn match_keys(
-        &self,
-        earlier: &mut Assessment,
-        fleet: &impl Fleet,
-        stale: &mut Vec<(u64, Option<u32>)>,
-    ) {
-        let mut due = Vec::with_capacity(earlier.due.len() + 64);
-        let (keys, mut known) = (fleet.keys(), &earlier.keys[..]);
-        let (mut before, mut at) = (earlier.due.iter().peekable(), 0);
-        while at < keys.len() {
-            known = &known[known.iter().take_while(|&&key| key < keys[at]).count()..];
-            let same = keys[at..].iter().zip(known).take_while(|(a, b)| a == b).count();
-            if same == 0 {
-                let fresh = self.due(earlier.slice, fleet, at);
-                stale.extend(fresh.map(|fresh| (fresh.hash, Some(due.len() as u32))));
-                due.extend(fresh);
-                at += 1;
-                continue;
-            }
-            // In a run of the same keys, every index has moved alike.
-            let run_start = earlier.keys.len() - known.len();
-            while let Some(old) = before.next_if(|old| (old.at as usize) < run_start + same) {
-                match (old.at as usize).checked_sub(run_start) {
-                    Some(offset) => due.push(Due { at: (at + offset) as u32, ..*old }),
-                    None => stale.push((old.hash, None)),
-                }
-            }
-            (at, known) = (at + same, &known[same..]);
-        }
-        stale.extend(before.map(|old| (old.hash, None)));
-        earlier.due = due;
-        keys.clone_into(&mut earlier.keys);
-    }
-}
-
-#[inline]
-fn end_of(fleet: &impl Fleet, at: usize) -> Sighting {
-    Sighting::of(&fleet.segments()[at], fleet.is_straggler(at))
 }
 
 impl Assessment {
@@ -287,44 +204,92 @@ impl Assessment {
                 let state = pass.scene.first_state(due.at as usize, due.end.point);
                 let prefix = hash_prefix(pass.fleet.vehicle(due.at as usize));
                 self.newcomers.push((due.hash, state.with_prefix(prefix)));
-                due.viewed = pass.scene.take_viewed();
+                due.set_viewed(pass.scene.take_viewed());
             }
         }
     }
 
     /// Looks at vehicles of the batch, which come in its order.
-    fn look_at(&mut self, pass: &mut Pass, mut turns: impl Iterator<Item = Turn>) {
-        let (mut states, mut needs) = (pass.batch.states.reader(), Needs::default());
-        let (mut some, mut waiting) = (Vec::new(), Vec::new());
-        loop {
-            some.extend(turns.by_ref().take(PREFETCH_LOOKS));
-            if some.is_empty() {
-                return;
-            }
-            let dues = some.iter().filter_map(|(_, due)| Some(&self.due[(*due)? as usize].at));
-            load_together(&SmallVec::<[_; PREFETCH_LOOKS]>::from_iter(dues));
-            for turn @ (index, due) in some.drain(..) {
-                let old = states.read(index as usize);
-                if let Some(due) = due.map(|due| &mut self.due[due as usize]) {
-                    if let new @ Some(_) = still_parked(old, due.end).filter(|it| it.prefix != 0) {
-                        (due.viewed, due.records) = (None, None);
-                        self.note(index, &old, new, 0);
+    fn look_at(&mut self, pass: &mut Pass, turns: impl Iterator<Item = Turn>) {
+        let mut states = pass.batch.states.reader();
+        let (mut alone, mut waiting, mut needs) = (Vec::new(), Vec::new(), Needs::default());
+        for (index, seen) in turns {
+            let old = states.read(index as usize);
+            match seen.filter(|_| old.prefix != 0 && pass.scene.takes_short_cuts) {
+                Some(seen) if let new @ Some(_) = still_parked(old, seen.end) => {
+                    self.note(index, &old, new, 0);
+                    continue;
+                }
+                Some(seen)
+                    if pass.scene.is_alone(seen.hash, &old, seen.end)
+                        && let Some(new) = pass.scene.drive_on(old, seen.end) =>
+                {
+                    if pass.scene.is_far_from_company(&old, &new, seen.end) {
+                        self.note_alone(index, seen, &old, new);
                         continue;
                     }
-                    needs.add(&pass.scene, &old, due.at, due.end);
+                    alone.push((index, seen, old, new));
                 }
-                waiting.push((turn, old));
+                _ => waiting.push(((index, seen), old)),
             }
-            needs.load(&pass.scene);
-            waiting.drain(..).for_each(|(turn, old)| self.look(pass, turn, old));
+            if alone.len() == PREFETCH_LOOKS {
+                self.seek_company(pass, &mut alone, &mut waiting);
+            }
+            if waiting.len() >= PREFETCH_LOOKS {
+                self.look_in_full(pass, &mut waiting, &mut needs);
+            }
         }
+        self.seek_company(pass, &mut alone, &mut waiting);
+        self.look_in_full(pass, &mut waiting, &mut needs);
     }
 
     #[inline]
-    fn look(&mut self, pass: &mut Pass, (index, due): Turn, old: State) {
+    fn note_alone(&mut self, index: u32, seen: Seen, old: &State, new: State) {
+        self.note(index, old, Some(new), mark::TRAVELLING);
+        if old.has(flag::RECORDING) {
+            self.due[seen.due as usize].set_records(Some(index));
+        }
+    }
+
+    /// Notes the moves of the vehicles that stay alone, and leaves the others waiting for a whole look.
+    fn seek_company(
+        &mut self,
+        pass: &Pass,
+        alone: &mut Vec<(u32, Seen, State, State)>,
+        waiting: &mut Vec<(Turn, State)>,
+    ) {
+        let moves = alone.iter().map(|(_, seen, old, new)| (old, new, seen.end));
+        for (stays, (index, seen, old, new)) in
+            pass.scene.stay_alone(moves).into_iter().zip(alone.drain(..))
+        {
+            if stays {
+                self.note_alone(index, seen, &old, new);
+            } else {
+                waiting.push(((index, Some(seen)), old));
+            }
+        }
+    }
+
+    fn look_in_full(
+        &mut self,
+        pass: &mut Pass,
+        waiting: &mut Vec<(Turn, State)>,
+        needs: &mut Needs,
+    ) {
+        let seen = || waiting.iter().filter_map(|((_, seen), old)| Some((seen.as_ref()?, old)));
+        seen().for_each(|(seen, _)| prefetch(&raw const self.due[seen.due as usize]));
+        for (seen, old) in seen() {
+            needs.add(&pass.scene, old, self.due[seen.due as usize].at, seen.end);
+        }
+        needs.load(&pass.scene);
+        waiting.drain(..).for_each(|(turn, old)| self.look(pass, turn, old));
+    }
+
+    #[inline]
+    fn look(&mut self, pass: &mut Pass, (index, seen): Turn, old: State) {
         let Pass { trips, batch, fleet, scene, report, notes } = pass;
         let hash = batch.states.hashes()[index as usize];
-        let due = due.map(|due| &mut self.due[due as usize]);
+        let due = seen.map(|seen| &mut self.due[seen.due as usize]);
         let seen = due.as_ref().map(|due| (due.at as usize, due.end));
         let declared = batch.destination(hash);
         let to = declared.filter(|it| !has_lapsed(&trips.settings, it.from, self.slice));
@@ -339,7 +304,8 @@ impl Assessment {
         let records = std::mem::take(&mut report.records)
             && new.is_some_and(|state| state.has(flag::RECORDING));
         if let Some(due) = due {
-            (due.viewed, due.records) = (viewed, records.then_some(index));
+            due.set_viewed(viewed);
+            due.set_records(records.then_some(index));
         }
         let is_habitual = counted.scorable > 0 && new.is_some_and(|state| state.is(note::HABITUAL));
         let marks = [

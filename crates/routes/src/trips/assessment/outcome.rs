@@ -11,7 +11,7 @@ use crate::trips::{Fleet, Note, Outcome, Trips};
 
 /// What takes each recorder's trail to the slice's end.
 fn grow_trails(pass: &Pass, assessment: &Assessment) -> Vec<(u32, Note)> {
-    let recorders = assessment.due.iter().filter_map(|due| Some((due.records?, due.at)));
+    let recorders = assessment.due.iter().filter_map(|due| Some((due.records()?, due.at)));
     let mut recorders = Vec::from_iter(recorders);
     recorders.sort_unstable_by_key(|(index, _)| *index);
     let (mut notes, mut trails) = (Vec::with_capacity(recorders.len()), pass.batch.trails.iter());
