@@ -99,6 +99,26 @@ fn events(
 }
 
 #[test]
+fn a_short_cut_leads_where_a_whole_look_does() {
+    events(2, |scorer, slice, fleets| {
+        let mut thorough = scorer.knowledge.clone();
+        thorough.looks_in_full = true;
+        for (trips, fleet) in scorer.shards.iter().zip(fleets) {
+            let [quick, whole] = [&scorer.knowledge, &thorough].map(|knowledge| {
+                let made = trips.assess(slice, fleet, knowledge);
+                (made.events(), made.lesson(), trips.outcome(&made, fleet, knowledge))
+            });
+            assert!(quick == whole, "slice {slice}");
+        }
+        // As in a large fleet, the model covers only some of the map, and it keeps changing.
+        if slice % 720 == 0 {
+            scorer.knowledge = Knowledge::new(Settings::default());
+        }
+        scorer.score(slice, fleets)
+    });
+}
+
+#[test]
 fn shards_early_starts_and_restarts_change_nothing() {
     let plain = events(1, |scorer, slice, fleets| scorer.score(slice, fleets));
     for reason in ["detour", "slow", "fast", "halt", "rejoined", "unobserved"] {
