@@ -1,6 +1,6 @@
 # N781: a restart of all nodes after a flood gets a steady token refused
 
-State: open. No fix has been tried. 0.6.1 has it too.
+State: fixed. 0.6.1 has it.
 
 **Found by** an independent tester (a model), in [the check of the promises](../promises-after-the-new-pipeline.md).
 
@@ -22,3 +22,15 @@ The refusals ended about 140 s after the flood, when its fixes expired. That run
 
 **Cause,** by reading. The tokens' ledgers in `node/src/ingest/reservation.rs` are only in memory. A follower learns them from its leader, but after a restart of all nobody has them.
 The steady token's old fixes are then on no account, so its whole pace counts as growth, and that does not fit beside the flood's fixes. Retries raise the pace that it offers.
+
+
+**Fix.** There were two causes, and each has a test that was seen to fail.
+
+| cause | fix | test |
+|---|---|---|
+| The ledgers were lost. | While one of its shards is half full, a node saves them every 2 s (`ingest/saved_ledgers.rs`). A flood that comes only after a restart already stops short of what a young token will use. | `a_large_steady_token_is_still_told_from_a_flood_after_all_nodes_restart` |
+| A backlog looked like a higher pace, and its retries kept it so. That needs no restart: any outage does it. | A token may always come to hold what its median slice brings over the time for which fixes are held, if that fits. An outage leaves just that room. A flood of under a minute has a median of none. | `a_steady_token_catches_up_after_an_outage_while_a_flood_fills_the_shard` |
+
+**Not chosen.** Crediting a token with the fixes that are on no account needs no file, but a flood could claim the same fixes. Entries in the shard's log would cost every shard a write, in all clusters.
+
+**What is left.** A token that was silent for over half of the last 140 s has no median either.

@@ -24,6 +24,7 @@ mod queue;
 pub mod refused;
 mod reservation;
 mod room;
+pub mod saved_ledgers;
 mod search;
 mod unnamed;
 

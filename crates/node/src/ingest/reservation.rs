@@ -60,6 +60,11 @@ impl Fill {
         [for_any, most.max(for_any + for_any / 8)]
     }
 
+    /// Whether it may soon have to tell one token from another.
+    pub fn is_half_full(&self) -> bool {
+        self.fixes >= self.fix_limits()[0] / 2
+    }
+
     pub fn has_its_fleet(&self) -> bool {
         self.vehicles >= self.vehicles_max
     }
@@ -109,6 +114,17 @@ impl Account {
         }
         most
     }
+
+    /// How many more fixes it would hold if it had sent in every slice what it sends in most. So much is
+    /// left of the backlog of a steady token after an outage. A flood has no such habit.
+    fn arrears(&self, settings: &Settings) -> usize {
+        let slices = slices_held(settings) as usize + 1;
+        let mut counts = Vec::from_iter(self.taken.iter().map(|(_, count)| *count));
+        let holding = counts.iter().sum();
+        counts.resize(slices.max(counts.len()), 0);
+        let usual = *counts.select_nth_unstable(slices / 2).1;
+        (usual * slices).saturating_sub(holding)
+    }
 }
 
 /// What each token has lately sent to one shard.
@@ -135,7 +151,12 @@ impl Ledger {
         let account = self.0.entry(token).or_default();
         account.offered.add(fixes, now_ms, PACE_SPAN_MS);
         while account.taken.pop_front_if(|(slice, _)| !held.contains(slice)).is_some() {}
-        let growth = account.growth(settings, now_ms);
+        let mut growth = account.growth(settings, now_ms);
+        // A backlog and its retries look like a higher pace, for as long as they are refused.
+        let arrears = account.arrears(settings);
+        if fixes <= arrears {
+            growth = growth.min(arrears as f64);
+        }
 
         let [for_any, most] = fill.fix_limits().map(|fixes| fixes as f64);
         let used = fill.fixes as f64;
@@ -235,6 +256,32 @@ mod tests {
     fn a_flood_costs_nothing_to_a_large_token_that_began_45_s_before() {
         let [large, _] = refusals([(9_000, 155..900), (500_000, 200..600)]);
         assert_eq!(large.len(), 0, "so many of its requests were refused");
+    }
+
+    /// N781. The token sends all that waits each time, so what it offers grows for as long as it is refused.
+    #[test]
+    fn a_steady_token_catches_up_after_an_outage_while_a_flood_fills_the_shard() {
+        let (settings, mut ledger) = (Settings::default(), Ledger::default());
+        let (mut held, mut waiting) = (BTreeMap::<Slice, usize>::new(), 0);
+        for now_ms in (0..330_000).step_by(100) {
+            let now = settings.slice_of(now_ms);
+            held.retain(|slice, _| now - slice <= slices_held(&settings));
+            let mut offer = |token, fixes| {
+                let fill = Fill { fixes: held.values().sum(), ..EMPTY };
+                assert!(fill.fixes < 1_990_000, "the shard is overfilled");
+                let takes = ledger.takes_fixes((Some(token), fixes), &fill, &settings, now_ms);
+                *held.entry(now).or_default() += fixes * usize::from(takes);
+                takes
+            };
+            if (200_000..212_000).contains(&now_ms) {
+                offer(2, 50_000);
+            }
+            waiting += 1;
+            if !(230_000..250_000).contains(&now_ms) {
+                waiting -= (0..waiting).filter(|_| offer(1, 600)).count();
+                assert_eq!(waiting, 0, "it was refused at {now_ms} ms");
+            }
+        }
     }
 
     #[test]

@@ -235,6 +235,32 @@ fn a_new_leader_tells_a_large_steady_token_from_a_flood() {
     });
 }
 
+/// N781.
+#[test]
+fn a_large_steady_token_is_still_told_from_a_flood_after_all_nodes_restart() {
+    run_all(0..1, async |seed| {
+        let (cluster, mut refused) = (Cluster::found_with_a_small_node(seed, 2_400_000).await, 0);
+        for second in 0..140 {
+            if second == 125 {
+                (0..3).for_each(|node| cluster.crash(node));
+                for node in 0..3 {
+                    cluster.start(node).await;
+                }
+                cluster.until("it is whole", Cluster::is_whole).await;
+            }
+            for _ in 0..if (110..122).contains(&second) { 12 } else { 0 } {
+                let verdicts = report_with(&cluster, "flood", 3_000..4_000).await;
+                sleep(seconds(0.002)).await;
+                refused += usize::from(verdicts.contains(&Verdict::Retry));
+            }
+            let verdicts = report_with(&cluster, "fleet", 0..1_200).await;
+            assert!(verdicts == [Verdict::Saved; 1_200], "it was refused after {second} s");
+            sleep(seconds(1.0)).await;
+        }
+        assert!(refused > 0, "the flood has not filled the shards");
+    });
+}
+
 #[test]
 fn long_ids_count_against_the_room_for_vehicles_until_they_are_gone() {
     run_all(0..1, async |seed| {
