@@ -112,6 +112,10 @@ impl Service for Node {
         self.base.view().map_or(0, |view| view.topology.shard_maps.current.shard_of(vehicle) as u32)
     }
 
+    fn led_hashes(&self) -> convoy_core::RangeSet {
+        self.ingest.led_hashes()
+    }
+
     async fn feed(&self, after: Option<Slice>, wait: Duration) -> Result<FeedPage> {
         Ok(read::feed::page(&self.reads, after, wait).await?)
     }

@@ -280,6 +280,11 @@ pub trait Service: Send + Sync + 'static {
         0
     }
 
+    /// The hashes of the vehicles whose shards this node leads, as far as it knows.
+    fn led_hashes(&self) -> convoy_core::RangeSet {
+        Default::default()
+    }
+
     /// Admits and saves fixes that are already in hand.
     async fn ingest(&self, token: &str, fixes: FixBatch) -> Ingested {
         match self.admit(Source { token, host: 0 }, fixes.len()).await {

@@ -11,7 +11,7 @@ use crate::{Code, IngestAnswer, RefusalStatus, Service};
 pub const PATH: &str = "/v1/positions/stream";
 /// A living node says something at least this often.
 pub const BEAT: Duration = Duration::from_millis(200);
-/// It tells its state this often, and also when it becomes ready or stops being so.
+/// It tells its state this often, and also when its readiness or its [`Leads`] change.
 pub const STATE_EVERY: Duration = Duration::from_secs(5);
 
 /// One text message. The sender's messages are *frames*, which count from 0.
@@ -31,12 +31,31 @@ pub enum Notice {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeState {
     /// As `/readyz` says. A node that is not ready may still save some positions.
     pub ready: bool,
     /// Null until the node has joined its cluster.
     pub schedule: Option<Schedule>,
+    #[serde(default)]
+    pub leads: Leads,
+}
+
+/// The vehicles whose shards this node leads. It passes all other rows on, which costs the cluster more.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Leads {
+    /// What this sender's IDs are hashed behind. It is empty, but for a tenant.
+    pub prefix: String,
+    /// The first and last of each range of keys, in order. A key is the upper half of an ID's XXH3-64.
+    pub keys: Vec<[u32; 2]>,
+}
+
+impl Leads {
+    /// The key of a vehicle's hash.
+    #[inline]
+    pub fn key_of(hash: u64) -> u32 {
+        (hash >> 32) as u32
+    }
 }
 
 /// When slices close.
@@ -58,7 +77,13 @@ impl NodeState {
             let (slice_ms, lateness_ms) = (settings.slice_ms, settings.lateness_ms);
             Schedule { now_ms, speed: charter.clock_speed, slice_ms, lateness_ms }
         });
-        Self { ready: service.health().ready, schedule }
+        let led = service.led_hashes();
+        let keys = led.ranges().iter().map(|it| [it.first, it.last].map(Leads::key_of)).collect();
+        Self {
+            ready: service.health().ready,
+            schedule,
+            leads: Leads { prefix: String::new(), keys },
+        }
     }
 }
 

@@ -28,7 +28,7 @@ use super::{PushBack, save_as};
 use crate::access::Revocation;
 use crate::budget::{Client, FRAGMENT_BYTES, Fragments};
 use crate::serve::{Socket, Takeover};
-use crate::{Api, ApiError, ApiState, Params, Stopping};
+use crate::{Api, ApiError, ApiState, Params, Stopping, Tenant};
 
 const FRAME_BYTES_MAX: usize = 4 << 20;
 /// With so many answers to come, a stream is not read.
@@ -63,15 +63,16 @@ pub async fn get(
     let is_upgrade = headers
         .get(header::UPGRADE)
         .is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"websocket"));
+    let source = upload.into_source();
     let Some(key) = headers.get(header::SEC_WEBSOCKET_KEY).filter(|_| is_upgrade) else {
-        return Ok(Json(NodeState::of(&*api.service)).into_response());
+        return Ok(Json(state_for(&api, &source)).into_response());
     };
     let fields = [
         (header::CONNECTION, "upgrade".into()),
         (header::UPGRADE, "websocket".into()),
         (header::SEC_WEBSOCKET_ACCEPT, derive_accept_key(key.as_bytes())),
     ];
-    let (api, source, format) = (api.0, upload.into_source(), format.unwrap_or(BodyFormat::Binary));
+    let (api, format) = (api.0, format.unwrap_or(BodyFormat::Binary));
     let takeover = Takeover::new(move |socket| {
         let served = async move {
             let ended = async {
@@ -85,6 +86,12 @@ pub async fn get(
         served.boxed()
     });
     Ok((StatusCode::SWITCHING_PROTOCOLS, fields, axum::Extension(takeover)).into_response())
+}
+
+fn state_for(api: &Api, sender: &Origin) -> NodeState {
+    let mut state = NodeState::of(&*api.service);
+    state.leads.prefix = sender.tenant.as_ref().map(Tenant::prefix).unwrap_or_default();
+    state
 }
 
 /// After `ended` it reads no more, answers what it has, and closes.
@@ -107,17 +114,20 @@ async fn serve(
         let (mut ended, mut is_ending) = (pin!(ended), false);
         let (mut saving, mut count, mut beats) = (JoinSet::new(), 0, interval(BEAT));
         beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut told = None::<(bool, Instant)>;
+        let mut told = None::<(NodeState, Instant)>;
         while !(is_ending && saving.is_empty()) {
             let message: Bytes = tokio::select! {
                 biased;
                 _ = beats.tick() => {
-                    let mut state = NodeState::of(&*api.service);
+                    let mut state = state_for(api, &source);
                     state.ready &= !is_ending;
-                    if told.is_some_and(|(ready, at)| ready == state.ready && at.elapsed() < STATE_EVERY) {
+                    let is_known = |(known, at): &(NodeState, Instant)| {
+                        known.ready == state.ready && known.leads == state.leads && at.elapsed() < STATE_EVERY
+                    };
+                    if told.as_ref().is_some_and(is_known) {
                         text(&Notice::Received(count)).into()
                     } else {
-                        told = Some((state.ready, Instant::now()));
+                        told = Some((state.clone(), Instant::now()));
                         text(&Notice::State(state)).into()
                     }
                 }
@@ -145,7 +155,7 @@ async fn serve(
     };
     tokio::select! {
         biased;
-        Err(error) = read(api, source, inlet, admitted, &client) => tracing::debug!(error, "stream ended"),
+        Err(error) = read(api, source.clone(), inlet, admitted, &client) => tracing::debug!(error, "stream ended"),
         _ = write => {}
     }
 }

@@ -65,7 +65,7 @@ impl Transport for Cluster {
             if urls == ["down"] {
                 return ClientError::unanswered("down", "connection refused");
             }
-            let state = NodeState { ready: true, schedule: None };
+            let state = NodeState { ready: true, schedule: None, leads: Default::default() };
             (line.report)(Event::Opened { is_stream: true, state });
             loop {
                 (line.report)(Event::Notice(Notice::Received(frame)));

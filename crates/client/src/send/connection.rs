@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_service::stream::{BEAT, NodeState, Schedule};
+use convoy_service::stream::{BEAT, Leads, NodeState, Schedule};
 use tokio::time::Instant;
 
 use super::overtaking::{Overtaker, Slowest};
@@ -74,6 +74,8 @@ pub struct Connection {
     queue_time: Option<Duration>,
     unready_since: Option<Instant>,
     schedule: Option<(Schedule, Instant)>,
+    /// Only a stream has any, since a balancer may give each request to another node.
+    pub leads: Leads,
     sent: u64,
     confirmed: u64,
     /// What has been confirmed on a stream. With POSTs, an equal share of what has been answered.
@@ -99,6 +101,7 @@ impl Connection {
             queue_time: None,
             unready_since: None,
             schedule: None,
+            leads: Leads::default(),
             sent: 0,
             confirmed: 0,
             carried_bytes: 0,
@@ -121,6 +124,9 @@ impl Connection {
     pub fn told(&mut self, state: NodeState, now: Instant) {
         self.unready_since = self.unready_since.or(Some(now)).filter(|_| !state.ready);
         self.schedule = state.schedule.filter(|it| it.slice_ms > 0).map(|it| (it, now));
+        if self.streams() {
+            self.leads = state.leads;
+        }
     }
 
     pub fn standing(&self, now: Instant) -> Standing {
@@ -308,7 +314,11 @@ mod tests {
     fn a_request_that_passes_others_does_not_show_that_they_have_crossed() {
         let (began, mut round_trip) = (Instant::now(), Duration::from_millis(50));
         let mut connection = Connection::new(0, (began, Duration::ZERO));
-        connection.opened(false, NodeState { ready: true, schedule: None }, began);
+        connection.opened(
+            false,
+            NodeState { ready: true, schedule: None, leads: Default::default() },
+            began,
+        );
         for count in [5_000, 50] {
             let (mut rows, point) = (Rows::default(), Point::from_degrees(50.0, 10.0));
             (0..count).for_each(|_| rows.push(b"1234", &Fix::new(1_780_300_800_000, point), 0));

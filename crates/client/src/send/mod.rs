@@ -5,6 +5,7 @@
 //! whatever has no answer can go to another node.
 
 mod connection;
+mod dealer;
 mod outbox;
 mod overtaking;
 mod pool;
@@ -47,6 +48,11 @@ pub struct SendOptions {
     // harder to avoid. Turn it on to measure POST. See journal/one-sender.md.
     #[arg(long)]
     pub post: bool,
+    /// Send each fix to any node, as other programs do, and not to the leader of its shard
+    // It is off because the nodes then pass most fixes on. Turn it on to measure what such a sender
+    // costs them. See journal/senders-deal.md.
+    #[arg(long)]
+    pub any_node: bool,
     /// The most fixes in one batch
     #[arg(long, value_name = "FIXES", default_value_t = Self::default().batch)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=50_000))]
@@ -63,7 +69,14 @@ pub struct SendOptions {
 
 impl Default for SendOptions {
     fn default() -> Self {
-        Self { body: BodyFormat::Binary, post: false, batch: 10_000, in_flight: 512, give_up_s: 60 }
+        Self {
+            body: BodyFormat::Binary,
+            post: false,
+            any_node: false,
+            batch: 10_000,
+            in_flight: 512,
+            give_up_s: 60,
+        }
     }
 }
 

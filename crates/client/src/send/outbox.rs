@@ -16,6 +16,7 @@ use convoy_service::stream::{Answer, BEAT, NodeState, Notice, Refused};
 use tokio::time::Instant;
 
 use super::connection::{Connection, Frame, Standing};
+use super::dealer::{Claim, Dealer, Lane, leads_lane};
 use super::overtaking::{CONNECTION_LEAD, Overtaker, Pace, REQUEST_LEAD};
 use super::pool::{Pool, Taker};
 use super::queue::{Room, Rows};
@@ -458,27 +459,44 @@ impl Outbox {
         let ids =
             self.connections.range(self.turn + 1..).chain(self.connections.range(..=self.turn));
         let in_use = ids.filter(|(_, it)| Some(it.standing(now)) == best && now >= it.rests_until);
-        let mut takers = Vec::from_iter(in_use.map(|(&id, _)| id));
-        let is_alone = takers.len() == 1;
+        let in_use = Vec::from_iter(in_use.map(|(&id, _)| id));
+        if self.pool.has_undealt() && !in_use.is_empty() {
+            let leads = in_use.iter().map(|id| &self.connections[id].leads);
+            self.pool.deal(&Dealer::new(leads.filter(|_| !self.options.any_node)));
+        }
+        let mut takers = in_use.clone();
         while !takers.is_empty() {
-            takers.retain(|&id| self.fill(id, is_alone, now).is_some());
+            takers.retain(|&id| self.fill(id, &in_use, now).is_some());
         }
         std::mem::take(&mut self.actions)
     }
 
     /// Gives a connection one frame, if it has room and any rows may go.
-    fn fill(&mut self, id: u64, is_alone: bool, now: Instant) -> Option<()> {
-        let connection = self.connections.get_mut(&id)?;
+    fn fill(&mut self, id: u64, in_use: &[u64], now: Instant) -> Option<()> {
+        let connections = &self.connections;
+        let connection = connections.get(&id)?;
+        let claims = |lane: Lane| {
+            let attends =
+                |it: &Connection| leads_lane(&it.leads, lane) && it.room_bytes(now).is_some();
+            if attends(connection) {
+                Claim::Own
+            } else if lane.is_some() && in_use.iter().any(|other| attends(&connections[other])) {
+                Claim::Attended
+            } else {
+                Claim::Vacant
+            }
+        };
         let taker = Taker {
             connection: id,
-            is_alone,
+            is_alone: in_use.len() == 1,
             takes_new: self.new_frames < self.options.in_flight as usize,
             room: Room { rows: self.options.batch as usize, bytes: connection.room_bytes(now)? },
             calendar: connection.calendar(now),
+            claims: &claims,
         };
         let (rows, cause) = self.pool.take(taker, now)?;
         let rows = Arc::new(rows);
-        connection.send(rows.clone(), cause, now);
+        self.connections.get_mut(&id)?.send(rows.clone(), cause, now);
         self.new_frames += usize::from(cause.is_none());
         self.turn = id;
         self.actions.push(Action::Send { connection: id, rows });

@@ -4,7 +4,7 @@
 //! that can be saved. So they wait behind a circuit breaker, one for each cause and shard. A few of
 //! them at a time ask whether the cause has passed, and each that is settled lets many more go.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -12,7 +12,8 @@ use convoy_core::{Fix, Slice};
 use convoy_service::Code;
 use tokio::time::Instant;
 
-use super::queue::{Queue, Room, Rows};
+use super::dealer::{Claim, Dealer, Lane};
+use super::queue::{Claims, Queue, Room, Rows};
 
 const PROBE_ROWS: usize = 8;
 /// How many refused rows may follow each of a frame that has been settled whole.
@@ -69,7 +70,7 @@ impl Breaker {
 
 /// A connection that has room for a frame.
 #[derive(Clone, Copy)]
-pub struct Taker {
+pub struct Taker<'a> {
     pub connection: u64,
     /// No other connection is in use.
     pub is_alone: bool,
@@ -77,25 +78,36 @@ pub struct Taker {
     pub takes_new: bool,
     pub room: Room,
     pub calendar: Calendar,
+    pub claims: Claims<'a>,
 }
 
 #[derive(Default)]
 pub struct Pool {
-    /// As they came. While the link keeps up they leave as they are, at no cost for each row.
-    unsorted: VecDeque<Rows>,
+    /// They are dealt only once a connection is in use, when something is known of the leaders.
+    undealt: Vec<Rows>,
+    /// While the link keeps up they leave as they are.
+    unsorted: Vec<(Lane, Rows)>,
     sorted: Queue,
     breakers: BTreeMap<Cause, Breaker>,
 }
 
 impl Pool {
     pub fn add(&mut self, rows: Rows) {
-        self.unsorted.push_back(rows);
+        self.undealt.push(rows);
+    }
+
+    pub fn has_undealt(&self) -> bool {
+        !self.undealt.is_empty()
+    }
+
+    pub fn deal(&mut self, dealer: &Dealer) {
+        self.unsorted.extend(self.undealt.drain(..).flat_map(|rows| dealer.deal(rows)));
     }
 
     /// The rows for a frame, with the cause for which they were refused before.
     pub fn take(&mut self, taker: Taker, now: Instant) -> Option<(Rows, Option<Cause>)> {
-        let (room, open) = (taker.room, taker.calendar.open);
-        let rank = |queue: &Queue| queue.next_slice(open).map(|slice| (slice < open, slice));
+        let (room, open, claims) = (taker.room, taker.calendar.open, taker.claims);
+        let rank = |queue: &Queue| queue.next(open, claims).map(|(slice, _)| (slice < open, slice));
         let mut repeat = None;
         for (cause, breaker) in &mut self.breakers {
             if !cause.is_hopeless {
@@ -108,25 +120,29 @@ impl Pool {
         }
         self.breakers.retain(|_, it| !it.queue.is_empty() || it.frames_under_way > 0);
         if taker.takes_new {
-            let fits = |rows: &mut Rows| rows.fit_beside(&Rows::default(), room);
-            if self.unsorted.len() == 1
-                && self.sorted.is_empty()
-                && repeat.is_none()
-                && let Some(rows) = self.unsorted.pop_front_if(fits)
-            {
-                return Some((rows, None));
+            if self.sorted.is_empty() && repeat.is_none() {
+                let is_free = |at: &usize| claims(self.unsorted[*at].0) != Claim::Attended;
+                match Vec::from_iter((0..self.unsorted.len()).filter(is_free))[..] {
+                    [] => return None,
+                    [at] if self.unsorted[at].1.fit_beside(&Rows::default(), room) => {
+                        return Some((self.unsorted.remove(at).1, None));
+                    }
+                    _ => {}
+                }
             }
-            for rows in std::mem::take(&mut self.unsorted) {
-                rows.iter().for_each(|row| self.sorted.push(taker.calendar.slice_of(&row.1), row));
+            for (lane, rows) in std::mem::take(&mut self.unsorted) {
+                for row in rows.iter() {
+                    self.sorted.push((taker.calendar.slice_of(&row.1), lane), row);
+                }
             }
             if rank(&self.sorted).is_some_and(|new| repeat.is_none_or(|(old, _)| new < old)) {
-                return Some((self.sorted.take(open, room), None));
+                return Some((self.sorted.take(open, claims, room), None));
             }
         }
         let (_, cause) = repeat?;
         let breaker = self.breakers.get_mut(&cause)?;
         let room = Room { rows: room.rows.min(breaker.allowance(taker, now)), ..room };
-        let rows = breaker.queue.take(open, room);
+        let rows = breaker.queue.take(open, claims, room);
         breaker.credit = breaker.credit.saturating_sub(rows.len());
         breaker.frames_under_way += 1;
         Some((rows, Some(cause)))
@@ -151,7 +167,7 @@ impl Pool {
             refuser,
         });
         breaker.refuser = refuser;
-        breaker.queue.push(slice, row);
+        breaker.queue.push((slice, None), row);
     }
 
     /// A frame of so many refused rows has ended, with so many of them settled.

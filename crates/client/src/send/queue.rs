@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use convoy_core::{Fix, FixBatch, Slice};
 
+use super::dealer::{Claim, Lane};
+
 /// Rows wait in chunks of this size, so that to take a few of them copies few others.
 const CHUNK_BYTES: usize = 4 << 10;
 
@@ -71,22 +73,36 @@ impl Rows {
         self.tags.extend(&other.tags);
     }
 
+    /// See [`FixBatch::split`].
+    pub(super) fn split(&self, count: usize, mut choose: impl FnMut(&[u8]) -> usize) -> Vec<Self> {
+        let (mut tags, mut rest) = (vec![Vec::new(); count], self.tags.iter());
+        let parts = self.fixes.split(count, |vehicle| {
+            let part = choose(vehicle);
+            tags[part].push(*rest.next().expect("each row has a tag"));
+            part
+        });
+        parts.into_iter().zip(tags).map(|(fixes, tags)| Self { fixes, tags }).collect()
+    }
+
     fn fill(&self, room: Room) -> bool {
         self.len() >= room.rows || self.bytes() >= room.bytes
     }
 }
 
-/// Within a slice it is first in, first out.
+/// Within a slice and a lane it is first in, first out.
 #[derive(Default)]
-pub struct Queue(BTreeMap<Slice, VecDeque<Rows>>);
+pub struct Queue(BTreeMap<(Slice, Lane), VecDeque<Rows>>);
+
+/// How a connection stands to each lane.
+pub type Claims<'a> = &'a dyn Fn(Lane) -> Claim;
 
 impl Queue {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub fn push(&mut self, slice: Slice, (vehicle, fix, tag): (&[u8], Fix, u64)) {
-        let chunks = self.0.entry(slice).or_default();
+    pub fn push(&mut self, place: (Slice, Lane), (vehicle, fix, tag): (&[u8], Fix, u64)) {
+        let chunks = self.0.entry(place).or_default();
         if chunks.back().is_none_or(|last| last.bytes() >= CHUNK_BYTES) {
             if let Some(full) = chunks.back_mut() {
                 // A clone has no spare capacity.
@@ -97,22 +113,32 @@ impl Queue {
         chunks.back_mut().expect("it has one").push(vehicle, &fix, tag);
     }
 
-    /// The slice to send from: the earliest that is not before `open`, or else the earliest.
-    pub fn next_slice(&self, open: Slice) -> Option<Slice> {
-        self.0.range(open..).next().or(self.0.first_key_value()).map(|(&slice, _)| slice)
+    /// Where to send from: the earliest slice that is not before `open`, or else the earliest. A nearer
+    /// close goes before a better claim, so a node with a narrow link makes no row late.
+    pub fn next(&self, open: Slice, claims: Claims) -> Option<(Slice, Lane)> {
+        let places = self.0.range((open, None)..).chain(self.0.range(..(open, None)));
+        let claimed = places.map(|(&(slice, lane), _)| (slice, claims(lane), lane));
+        let mut free = claimed.filter(|(_, claim, _)| *claim != Claim::Attended).peekable();
+        let first = free.peek()?.0;
+        let (slice, _, lane) = free.take_while(|(slice, ..)| *slice == first).min()?;
+        Some((slice, lane))
     }
 
-    /// Rows from [`Self::next_slice`] on. Those before `open` never share a frame with the others.
-    pub fn take(&mut self, open: Slice, room: Room) -> Rows {
-        let (mut rows, is_timely) = (Rows::default(), self.next_slice(open) >= Some(open));
+    /// Rows from [`Self::next`] on. Those before `open` never share a frame with the others.
+    pub fn take(&mut self, open: Slice, claims: Claims, room: Room) -> Rows {
+        let mut rows = Rows::default();
+        let is_timely = self.next(open, claims).is_some_and(|(slice, _)| slice >= open);
         while !rows.fill(room)
-            && let Some(slice) = self.next_slice(open).filter(|&it| (it >= open) == is_timely)
+            && let Some(place) = self.next(open, claims).filter(|it| (it.0 >= open) == is_timely)
         {
-            let chunks = self.0.get_mut(&slice).expect("it was just seen");
-            let chunk = chunks.pop_front().expect("no slice is empty");
-            if chunk.fit_beside(&rows, room) {
-                rows.append(&chunk);
-            } else {
+            let chunks = self.0.get_mut(&place).expect("it was just seen");
+            while !rows.fill(room)
+                && let Some(chunk) = chunks.pop_front()
+            {
+                if chunk.fit_beside(&rows, room) {
+                    rows.append(&chunk);
+                    continue;
+                }
                 let mut rest = Rows::default();
                 for (vehicle, fix, tag) in chunk.iter() {
                     if rows.fill(room) { &mut rest } else { &mut rows }.push(vehicle, &fix, tag);
@@ -122,7 +148,7 @@ impl Queue {
                 }
             }
             if chunks.is_empty() {
-                self.0.remove(&slice);
+                self.0.remove(&place);
             }
         }
         rows
@@ -130,8 +156,8 @@ impl Queue {
 
     /// Moves the slices before `open` to another queue.
     pub fn hand_over(&mut self, open: Slice, to: &mut Self) {
-        for (slice, mut chunks) in self.0.extract_if(..open, |_, _| true) {
-            to.0.entry(slice).or_default().append(&mut chunks);
+        for (place, mut chunks) in self.0.extract_if(..(open, None), |_, _| true) {
+            to.0.entry(place).or_default().append(&mut chunks);
         }
     }
 }

@@ -62,9 +62,14 @@ async fn connect(client: Client, options: SendOptions, line: Line) -> Ended {
         }
         answer => {
             let told = state_in(client.outcome(0, answer).await).await?;
-            let state = told.unwrap_or(NodeState { ready: true, schedule: None });
+            let tells = told.is_some();
+            let state = told.unwrap_or(NodeState {
+                ready: true,
+                schedule: None,
+                leads: Default::default(),
+            });
             (line.report)(Event::Opened { is_stream: false, state });
-            post_each(&client, options.body, told.is_some(), line).await
+            post_each(&client, options.body, tells, line).await
         }
     }
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_client::{ClientError, Event, Line, Rows, SendOptions, Sender, Transport};
-use convoy_core::{Fix, Millis, Point, Settings};
-use convoy_service::stream::{Answer, BEAT, NodeState, Notice, Schedule};
+use convoy_core::{Fix, HashRange, Millis, Point, Settings, shard_of};
+use convoy_service::stream::{Answer, BEAT, Leads, NodeState, Notice, Schedule};
 use convoy_service::{Code, IngestAnswer, Refusal};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -46,6 +46,10 @@ pub struct Story {
     pub isolated: fn(node: usize, at_s: f64) -> bool,
     /// It reaches no shard either, but says that it is ready.
     pub misled: Option<usize>,
+    /// The node that says that it leads a shard.
+    pub leader: fn(shard: usize, at_s: f64) -> usize,
+    /// What the nodes put before each ID, as for a tenant.
+    pub prefix: &'static str,
     /// Until then no node knows the time.
     pub founded_s: f64,
     pub turns_away: fn(node: usize, at_s: f64) -> bool,
@@ -67,6 +71,8 @@ impl Default for Story {
             dead: |_, _| false,
             isolated: |_, _| false,
             misled: None,
+            leader: |shard, _| shard % 3,
+            prefix: "",
             founded_s: 0.0,
             turns_away: |_, _| false,
             refuses: |_, _, _| None,
@@ -79,6 +85,8 @@ pub struct Seen {
     /// By vehicle and time: whether it was late, and how long after its time it was stored.
     pub stored: BTreeMap<(u32, Millis), (bool, f64)>,
     pub rows_carried: usize,
+    /// Those that came to a node which did not lead them.
+    pub rows_passed_on: usize,
     pub dials: usize,
     pub requests: usize,
     free_at_s: f64,
@@ -191,11 +199,15 @@ impl World {
 
     fn state(&self, node: usize) -> NodeState {
         if self.now_s() < self.story.founded_s {
-            return NodeState { ready: false, schedule: None };
+            return NodeState { ready: false, schedule: None, leads: Default::default() };
         }
         let Settings { slice_ms, lateness_ms, .. } = Settings::default();
         let schedule = Some(Schedule { now_ms: self.now_ms(), speed: 1, slice_ms, lateness_ms });
-        NodeState { ready: !(self.story.isolated)(node, self.now_s()), schedule }
+        let led = (0..SHARDS as usize).filter(|it| (self.story.leader)(*it, self.now_s()) == node);
+        let ranges = led.map(|shard| HashRange::equal(shard, SHARDS as usize));
+        let keys = ranges.map(|it| [it.first, it.last].map(Leads::key_of)).collect();
+        let leads = Leads { prefix: self.story.prefix.into(), keys };
+        NodeState { ready: !(self.story.isolated)(node, self.now_s()), schedule, leads }
     }
 
     async fn answer(&self, node: usize, frame: u64, rows: &Rows) -> Notice {
@@ -208,7 +220,11 @@ impl World {
             };
         }
         let mut answer = IngestAnswer::default();
-        for (index, (_, fix, tag)) in rows.iter().enumerate() {
+        for (index, (vehicle, fix, tag)) in rows.iter().enumerate() {
+            let shard =
+                shard_of(&[self.story.prefix.as_bytes(), vehicle].concat(), SHARDS as usize);
+            self.seen.lock().rows_passed_on +=
+                usize::from((self.story.leader)(shard, now_s) != node);
             let is_late = self.now_ms() >= settings.close_of(settings.slice_of(fix.time_ms));
             let is_cut_off = (self.story.isolated)(node, now_s) || self.story.misled == Some(node);
             let isolation = is_cut_off.then_some(Code::Unavailable);

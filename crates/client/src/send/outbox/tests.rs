@@ -11,7 +11,10 @@ fn ends_after(rounds: &[&str]) -> bool {
     for id in 1..=3 {
         outbox.handle(
             id,
-            Event::Opened { is_stream: true, state: NodeState { ready: true, schedule: None } },
+            Event::Opened {
+                is_stream: true,
+                state: NodeState { ready: true, schedule: None, leads: Default::default() },
+            },
             now,
         );
     }
