@@ -194,6 +194,11 @@ pub enum Verdict {
 }
 
 impl Verdict {
+    /// Like `contains`, for one that is seldom there. It has no early exit, so it runs on vectors.
+    pub fn is_among(self, verdicts: &[Self]) -> bool {
+        verdicts.iter().fold(false, |is_found, it| is_found | (*it == self))
+    }
+
     pub fn must_be_retried(self) -> bool {
         matches!(self, Self::Retry | Self::Deferred | Self::Moved)
     }

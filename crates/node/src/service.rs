@@ -83,8 +83,8 @@ impl Service for Node {
         ingest::gateway::admit(&self.ingest, source, fixes).await
     }
 
-    async fn save(&self, ticket: Ticket, fixes: FixBatch) -> Ingested {
-        let excess = self.ingest.alarm_rate.meter(ticket.token(), &fixes);
+    async fn save(&self, ticket: Ticket, fixes: &FixBatch) -> Ingested {
+        let excess = self.ingest.alarm_rate.meter(ticket.token(), fixes);
         let fixes = excess.strip(fixes);
         let alarmed = read::bell::alarmed(&fixes);
         read::bell::announce(&self.reads, ticket.token(), &alarmed);

@@ -273,7 +273,7 @@ pub trait Service: Send + Sync + 'static {
 
     /// Saves fixes. [`Verdict::Saved`] and [`Verdict::Repeat`] mean that the fix is fsynced on a
     /// majority of its shard's copies, and so does [`Verdict::Kept`]. It returns within a few seconds, whatever has failed.
-    async fn save(&self, ticket: Ticket, fixes: FixBatch) -> Ingested;
+    async fn save(&self, ticket: Ticket, fixes: &FixBatch) -> Ingested;
 
     /// A number that vehicles share whose fixes are refused, and taken again, together.
     fn shard_of(&self, _vehicle: &[u8]) -> u32 {
@@ -288,7 +288,7 @@ pub trait Service: Send + Sync + 'static {
     /// Admits and saves fixes that are already in hand.
     async fn ingest(&self, token: &str, fixes: FixBatch) -> Ingested {
         match self.admit(Source { token, host: 0 }, fixes.len()).await {
-            Ok(ticket) => self.save(ticket, fixes).await,
+            Ok(ticket) => self.save(ticket, &fixes).await,
             Err(cause) => Ingested::refused(fixes.len(), cause),
         }
     }

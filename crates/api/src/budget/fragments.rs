@@ -2,6 +2,8 @@
 //!
 //! The library reserves a frame's whole length when it reads the header, but lets a message grow with its
 //! fragments. So a stream holds only what has come, which is what its [socket](super::socket) pays for.
+//! That pays twice over for the longest message so far, so a frame of about that length passes whole, and is
+//! not copied.
 
 use std::io::{self, Cursor};
 use std::pin::Pin;
@@ -21,6 +23,9 @@ pub struct Fragments<R> {
     /// Limited to the rest of the present fragment's payload.
     source: Take<BufReader<R>>,
     frame_bytes_max: u64,
+    /// The longest data frame that has come whole, and the one that is coming.
+    longest_bytes: u64,
+    coming_bytes: u64,
     /// What has come of the next frame's header.
     incoming: Vec<u8>,
     /// What has yet to be given out of the present fragment's header.
@@ -33,7 +38,15 @@ impl<R: AsyncRead + Unpin> Fragments<R> {
     pub fn new(source: R, frame_bytes_max: usize) -> Self {
         let source = BufReader::with_capacity(BUFFER_BYTES, source).take(0);
         let (incoming, outgoing, rest) = Default::default();
-        Self { source, frame_bytes_max: frame_bytes_max as u64, incoming, outgoing, rest }
+        Self {
+            source,
+            frame_bytes_max: frame_bytes_max as u64,
+            longest_bytes: 0,
+            coming_bytes: 0,
+            incoming,
+            outgoing,
+            rest,
+        }
     }
 
     /// The next frame's header and length, unless the input ends first.
@@ -67,10 +80,13 @@ impl<R: AsyncRead + Unpin> AsyncRead for Fragments<R> {
         let this = self.get_mut();
         if this.outgoing.is_empty() && this.source.limit() == 0 {
             if this.rest.is_none() {
+                this.longest_bytes = this.longest_bytes.max(this.coming_bytes);
                 this.rest = ready!(this.poll_header(context))?;
+                this.coming_bytes = this.rest.as_ref().map_or(0, |(_, length)| *length);
             }
             let Some((mut header, left)) = this.rest.take() else { return Poll::Ready(Ok(())) };
-            let length = left.min(FRAGMENT_BYTES as u64);
+            let is_paid_for = left <= this.longest_bytes + this.longest_bytes / 2;
+            let length = if is_paid_for { left } else { left.min(FRAGMENT_BYTES as u64) };
             if length < left {
                 let opcode = OpCode::Data(Data::Continue);
                 this.rest = Some((FrameHeader { opcode, ..header.clone() }, left - length));
@@ -92,9 +108,28 @@ impl<R: AsyncRead + Unpin> AsyncRead for Fragments<R> {
 mod tests {
     use futures::{SinkExt, StreamExt};
     use tokio_tungstenite::WebSocketStream;
-    use tokio_tungstenite::tungstenite::protocol::{Message, Role, WebSocketConfig};
+    use tokio_tungstenite::tungstenite::protocol::{Message, Role};
 
     use super::*;
+
+    #[tokio::test]
+    async fn only_a_frame_that_is_not_much_longer_than_an_earlier_one_passes_whole() {
+        let mut sent = Vec::new();
+        for length in [40_000, 60_000, 1_000_000] {
+            FrameHeader { opcode: OpCode::Data(Data::Binary), ..Default::default() }
+                .format(length, &mut sent)
+                .unwrap();
+            sent.resize(sent.len() + length.min(60_000) as usize, 0);
+        }
+        let mut given = Cursor::new(Vec::new());
+        Fragments::new(&sent[..], 1 << 20).read_to_end(given.get_mut()).await.unwrap();
+        let mut lengths = Vec::new();
+        while let Some((_, length)) = FrameHeader::parse(&mut given).unwrap() {
+            given.set_position(given.position() + length);
+            lengths.push(length);
+        }
+        assert_eq!(lengths, [16_384, 16_384, 7_232, 60_000, 16_384, 16_384, 16_384, 16_384]);
+    }
 
     #[tokio::test]
     async fn messages_arrive_whole_however_their_bytes_come() {
@@ -105,10 +140,8 @@ mod tests {
         for bytes_a_read in [1, 7, 100_000] {
             let (near, far) = tokio::io::duplex(bytes_a_read);
             let far = tokio::io::join(Fragments::new(far, 70_001), tokio::io::sink());
-            let config = WebSocketConfig::default().max_frame_size(Some(FRAGMENT_BYTES));
             let mut client = WebSocketStream::from_raw_socket(near, Role::Client, None).await;
-            let mut server =
-                WebSocketStream::from_raw_socket(far, Role::Server, Some(config)).await;
+            let mut server = WebSocketStream::from_raw_socket(far, Role::Server, None).await;
             for message in lengths.map(binary).into_iter().chain(others.clone()) {
                 let (_, got) = tokio::join!(client.send(message.clone()), server.next());
                 assert_eq!(got.unwrap().unwrap(), message);

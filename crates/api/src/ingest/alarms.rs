@@ -148,7 +148,7 @@ fn stranded<'a>(
     let unread = parsed.unplaced().map(|(row, id, sent)| (row, id.map(|it| it.as_bytes()), sent));
     let mut all = Vec::from_iter(unread);
     let is_mistimed = |it: &Verdict| matches!(it, Verdict::Ahead | Verdict::Late | Verdict::Erased);
-    if verdicts.iter().any(is_mistimed) {
+    if parsed.fixes.has_alarms() && verdicts.iter().any(is_mistimed) {
         for (((id, fix), &row), verdict) in parsed.fixes.iter().zip(&parsed.indexes).zip(verdicts) {
             if is_mistimed(verdict) && !fix.alarms.is_empty() {
                 let sent = if *verdict == Verdict::Ahead { Ok(fix) } else { Err(fix.alarms) };

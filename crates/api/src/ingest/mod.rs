@@ -130,7 +130,7 @@ async fn save_as(
             drop(ticket);
             Ingested::default()
         }
-        false => api.service.save(ticket, parsed.fixes.clone()).await,
+        false => api.service.save(ticket, &parsed.fixes).await,
     };
     assert_eq!(ingested.verdicts.len(), parsed.fixes.len(), "each fix has one verdict");
     api.metrics.note_ack(started);
@@ -140,15 +140,15 @@ async fn save_as(
     let saved = ingested.verdicts.iter().filter(is_saved).count();
     let fails_whole = match push_back {
         PushBack::Never => false,
-        PushBack::IfNothingStored => saved == 0 && !ingested.verdicts.contains(&Verdict::Kept),
+        PushBack::IfNothingStored => saved == 0 && !Verdict::Kept.is_among(&ingested.verdicts),
         PushBack::Always => true,
     };
-    if fails_whole && ingested.verdicts.contains(&Verdict::Retry) {
+    if fails_whole && Verdict::Retry.is_among(&ingested.verdicts) {
         let unexplained =
             || ServiceError::Unavailable("the fixes are not known to be saved".into());
         return Err(ingested.retry_cause.unwrap_or_else(unexplained).into());
     }
-    if fails_whole && ingested.verdicts.contains(&Verdict::Deferred) {
+    if fails_whole && Verdict::Deferred.is_among(&ingested.verdicts) {
         return Err(ServiceError::Deferred.into());
     }
     if fails_whole && !rescue.is_final() {

@@ -27,6 +27,7 @@ pub struct Script {
     /// What `keep_alarms` has taken.
     pub kept_alarms: FixBatch,
     pub senders: Vec<String>,
+    pub led_hashes: convoy_core::RangeSet,
     pub lacks_the_time: bool,
     /// How far its time is off until it has next learnt it.
     pub untold_error_ms: Millis,
@@ -269,7 +270,7 @@ impl Service for Fake {
         self.admission.admit(source, fixes).await
     }
 
-    async fn save(&self, _: Ticket, fixes: FixBatch) -> Ingested {
+    async fn save(&self, _: Ticket, fixes: &FixBatch) -> Ingested {
         let mut script = self.script.lock();
         for (vehicle, fix) in fixes.iter().filter(|(id, fix)| verdict(id, fix) == Verdict::Saved) {
             script.saved.push(vehicle, &fix, NOW_MS).unwrap();
@@ -277,6 +278,10 @@ impl Service for Fake {
         let verdicts: Vec<_> = fixes.iter().map(|(vehicle, fix)| verdict(vehicle, &fix)).collect();
         let cause = ServiceError::Unavailable("shard 3 has no leader".into());
         Ingested { retry_cause: verdicts.contains(&Verdict::Retry).then_some(cause), verdicts }
+    }
+
+    fn led_hashes(&self) -> convoy_core::RangeSet {
+        self.script.lock().led_hashes.clone()
     }
 
     async fn keep_alarms(&self, _: &str, alarms: FixBatch) -> Ingested {

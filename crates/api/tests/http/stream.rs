@@ -1,7 +1,7 @@
 use convoy_api::tokens::{List, Scope, generate};
 use convoy_api::{Access, ApiConfig, Limits};
 use convoy_client::{ConnectArgs, Rows, SendOptions, Sender};
-use convoy_core::{Fix, Point};
+use convoy_core::{Fix, HashRange, Point};
 use convoy_formats::body::BodyFormat;
 use convoy_service::ServiceError;
 use futures::{SinkExt, StreamExt};
@@ -60,6 +60,24 @@ async fn a_stream_tells_the_time_and_each_rows_fate_and_is_never_silent() {
     assert_eq!(Value::from_iter(fates), json!([["conflict", [2]], ["retry", [0, 3]]]));
     assert_eq!((&answer["frame"], &answer["saved"]), (&json!(0), &json!(1)));
     assert_eq!(stream.next("received").await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn a_stream_tells_a_change_of_leads_at_once_and_a_tenant_its_prefix() {
+    let (node, [.., admin]) = crate::access::with_tokens().await;
+    let tenant = crate::tenants::tenant(&node, &admin, "bee").await;
+    for (token, prefix) in [(&admin, ""), (&tenant, "bee::")] {
+        node.fake.script.lock().led_hashes = Default::default();
+        let mut stream = Stream::open(&node, token).await;
+        assert_eq!(
+            stream.next("state").await.unwrap()["leads"],
+            json!({"prefix": prefix, "keys": []})
+        );
+        node.fake.script.lock().led_hashes.insert(HashRange::equal(1, 2));
+        let told =
+            tokio::time::timeout(convoy_service::stream::STATE_EVERY / 2, stream.next("state"));
+        assert_eq!(told.await.unwrap().unwrap()["leads"]["keys"], json!([[1_u32 << 31, u32::MAX]]));
+    }
 }
 
 #[tokio::test]

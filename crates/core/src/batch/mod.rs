@@ -240,27 +240,41 @@ impl FixBatch {
 
     /// Deals the fixes out to `count` batches, keeping their order.
     pub fn split(&self, count: usize, mut choose: impl FnMut(&[u8]) -> usize) -> Vec<Self> {
-        let capacity = self.bytes.len() / count * 5 / 4 + USUAL_ROW_BYTES;
-        let part = |_| Self { bytes: Vec::with_capacity(capacity), ..Self::default() };
-        let mut parts: Vec<Self> = (0..count).map(part).collect();
-        let (mut row, mut rest) = (self.as_bytes(), self.as_bytes());
+        // The parts may be of any sizes, so those are found first.
+        let mut sizes = vec![(0, BatchSummary::default()); count];
+        let (mut rows, mut rest) = (Vec::with_capacity(self.len()), self.as_bytes());
+        let mut left = rest.len();
         while let Some((vehicle, fix)) = Self::read_row(&mut rest) {
-            parts[choose(vehicle)].copy_row(row, row.len() - rest.len(), &fix);
-            row = rest;
+            let (part, length) = (choose(vehicle), left - rest.len());
+            let (bytes, summary) = &mut sizes[part];
+            *bytes += length;
+            summary.note(&fix);
+            rows.push((part as u32, length as u32));
+            left = rest.len();
+        }
+
+        let with_room = |(bytes, summary): (usize, BatchSummary)| {
+            let capacity = if bytes == 0 { 0 } else { bytes + USUAL_ROW_BYTES };
+            Self { bytes: Vec::with_capacity(capacity), summary }
+        };
+        let (mut parts, mut rest) =
+            (Vec::from_iter(sizes.into_iter().map(with_room)), self.as_bytes());
+        for (part, length) in rows {
+            parts[part as usize].copy_row(rest, length as usize);
+            rest = &rest[length as usize..];
         }
         parts
     }
 
-    /// Adds the row with which some bytes of another batch start.
+    /// Adds the bytes of the row with which some bytes of another batch start.
     #[inline(always)]
-    fn copy_row(&mut self, from: &[u8], length: usize, fix: &Fix) {
+    fn copy_row(&mut self, from: &[u8], length: usize) {
         let end = self.bytes.len() + length;
         match from.first_chunk::<USUAL_ROW_BYTES>().filter(|_| length <= USUAL_ROW_BYTES) {
             Some(usual) => self.bytes.extend_from_slice(usual),
             None => self.bytes.extend_from_slice(&from[..length]),
         }
         self.bytes.truncate(end);
-        self.summary.note(fix);
     }
 
     /// The fixes whose places are marked.
@@ -272,7 +286,8 @@ impl FixBatch {
             let row = rest;
             let Some((_, fix)) = Self::read_row(&mut rest) else { break };
             if is_chosen {
-                chosen.copy_row(row, row.len() - rest.len(), &fix);
+                chosen.copy_row(row, row.len() - rest.len());
+                chosen.summary.note(&fix);
             }
         }
         chosen

@@ -77,7 +77,10 @@ struct Readings {
 impl Meters {
     pub fn count(&self, verdicts: &[Verdict]) {
         let mut counts = [0; STATUSES.len()];
-        for verdict in verdicts {
+        // Nearly all are saved, and to count those one by one would wait on memory each time.
+        counts[0] = verdicts.len() as _;
+        for verdict in verdicts.iter().filter(|it| **it != Verdict::Saved) {
+            counts[0] -= 1;
             counts[match verdict {
                 Verdict::Saved | Verdict::Repeat => 0,
                 Verdict::Ahead => 1,

@@ -3,6 +3,7 @@
 //! Past the rate, a row's position is saved without its alarms, so that detection goes on, and the row
 //! is deferred. When it is sent again it is a repeat with an alarm, and is kept as one.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -130,16 +131,16 @@ impl Excess {
     }
 
     /// The positions, without the alarms that must wait.
-    pub fn strip(&self, fixes: FixBatch) -> FixBatch {
+    pub fn strip<'a>(&self, fixes: &'a FixBatch) -> Cow<'a, FixBatch> {
         if self.0.is_empty() {
-            return fixes;
+            return Cow::Borrowed(fixes);
         }
         let mut stripped = FixBatch::default();
         for (row, (vehicle, fix)) in fixes.iter().enumerate() {
             let alarms = if self.has(row) { Alarms::NONE } else { fix.alarms };
             stripped.push_any(vehicle, &Fix { alarms, ..fix }).expect("it was in a batch");
         }
-        stripped
+        Cow::Owned(stripped)
     }
 
     /// Has their senders repeat the rows that were [stripped](Self::strip) and then stored.

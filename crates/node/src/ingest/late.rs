@@ -119,7 +119,7 @@ fn is_to_keep(fix: &Fix, verdict: Verdict) -> bool {
 /// Keeps those of the fixes that have been found late, and gives them their final verdicts.
 pub async fn keep(node: &IngestNode, gateway: &Gateway, fixes: &FixBatch, ingested: &mut Ingested) {
     let Ingested { verdicts, retry_cause } = ingested;
-    if !fixes.has_alarms() && !verdicts.contains(&Verdict::Late) {
+    if !fixes.has_alarms() && !Verdict::Late.is_among(verdicts) {
         return;
     }
     let rows = fixes.iter().zip(&*verdicts);

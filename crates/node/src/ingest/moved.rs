@@ -17,7 +17,7 @@ pub(super) async fn deal_again(
     fixes: &FixBatch,
     (mut verdicts, mut cause): Gathered,
 ) -> Gathered {
-    while verdicts.contains(&Verdict::Moved) {
+    while Verdict::Moved.is_among(&verdicts) {
         let moved = fixes.select(&Vec::from_iter(verdicts.iter().map(|it| *it == Verdict::Moved)));
         let (answers, fault) = match guess.revise(node).await {
             Ok(()) => {

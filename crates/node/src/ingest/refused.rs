@@ -29,7 +29,7 @@ pub struct Refusals(RwLock<HashMap<Box<[u8]>, AtomicI64>>);
 
 impl Refusals {
     pub fn note(&self, fixes: &FixBatch, verdicts: &[Verdict], now_ms: impl FnOnce() -> Millis) {
-        if !verdicts.contains(&Verdict::Retry) {
+        if !Verdict::Retry.is_among(verdicts) {
             return;
         }
         let (asked, now_ms) = (self.0.read(), now_ms());

@@ -24,7 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// Corrects the verdicts of those fixes that were called erased, and are stored, if they are timely or
 /// have an alarm. It keeps their new alarms.
 pub async fn spare_stored(node: &ReadNode, fixes: &FixBatch, ingested: &mut Ingested) {
-    if !ingested.verdicts.contains(&Verdict::Erased) {
+    if !Verdict::Erased.is_among(&ingested.verdicts) {
         return;
     }
     let Ok(charter) = node.known_charter() else { return };

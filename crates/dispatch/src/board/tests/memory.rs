@@ -325,7 +325,7 @@ impl Service for Memory {
         lacking()
     }
 
-    async fn save(&self, _: Ticket, _: FixBatch) -> Ingested {
+    async fn save(&self, _: Ticket, _: &FixBatch) -> Ingested {
         Ingested::default()
     }
 
