@@ -99,7 +99,9 @@ impl Access {
         };
         let mut response = match (refusal, revoked) {
             (Some(refusal), _) => refuse(refusal),
-            (None, Some(revoked)) => answer_until(revoked, answer).await.unwrap_or_else(refuse),
+            (None, Some(revoked)) => {
+                Box::pin(answer_until(revoked, answer)).await.unwrap_or_else(refuse)
+            }
             (None, None) => answer.await,
         };
         for (name, value) in SAFETY_HEADERS {

@@ -57,6 +57,7 @@ struct Alarm {
 }
 
 /// What has become of the alarms on a body's rows that are not stored.
+#[derive(Default)]
 pub struct Rescue(Vec<Alarm>);
 
 impl Rescue {
@@ -148,7 +149,7 @@ fn stranded<'a>(
     let unread = parsed.unplaced().map(|(row, id, sent)| (row, id.map(|it| it.as_bytes()), sent));
     let mut all = Vec::from_iter(unread);
     let is_mistimed = |it: &Verdict| matches!(it, Verdict::Ahead | Verdict::Late | Verdict::Erased);
-    if parsed.fixes.has_alarms() && verdicts.iter().any(is_mistimed) {
+    if verdicts.iter().any(is_mistimed) {
         for (((id, fix), &row), verdict) in parsed.fixes.iter().zip(&parsed.indexes).zip(verdicts) {
             if is_mistimed(verdict) && !fix.alarms.is_empty() {
                 let sent = if *verdict == Verdict::Ahead { Ok(fix) } else { Err(fix.alarms) };

@@ -14,12 +14,13 @@ mod upload;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use convoy_core::{Millis, Verdict};
 use convoy_formats::body::Parsed;
 use convoy_service::{Code, IngestAnswer, Ingested, Refusal, ServiceError};
+use futures::TryFutureExt;
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::Instant;
 
@@ -77,16 +78,16 @@ enum PushBack {
 }
 
 /// Parses a body with `parse`, saves its fixes and answers.
-async fn save(
+fn save(
     api: &Arc<Api>,
     received: Received,
     push_back: PushBack,
     parse: impl FnOnce(&[u8]) -> Result<Parsed, ApiError> + Send + 'static,
-) -> Result<Response, ApiError> {
+) -> impl Future<Output = Result<Response, ApiError>> {
     let render =
         |answer, _: &_| serde_json::to_vec(&answer).expect("it has only text and integers");
-    let answer = save_as(api, received, push_back, parse, render).await?;
-    Ok(([(header::CONTENT_TYPE, "application/json")], answer).into_response())
+    let json = [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))];
+    save_as(api, received, push_back, parse, render).map_ok(|answer| (json, answer).into_response())
 }
 
 /// The same, with the answer in the form that `render` gives it.
@@ -134,7 +135,10 @@ async fn save_as(
     };
     assert_eq!(ingested.verdicts.len(), parsed.fixes.len(), "each fix has one verdict");
     api.metrics.note_ack(started);
-    let rescue = Rescue::run(&*api.service, &token, &parsed, &ingested.verdicts).await;
+    let rescue = match parsed.has_alarms() {
+        true => Box::pin(Rescue::run(&*api.service, &token, &parsed, &ingested.verdicts)).await,
+        false => Rescue::default(),
+    };
     gateway.lost_alarms.inc_by(rescue.lost() as u64);
     let is_saved = |verdict: &&Verdict| matches!(verdict, Verdict::Saved | Verdict::Repeat);
     let saved = ingested.verdicts.iter().filter(is_saved).count();

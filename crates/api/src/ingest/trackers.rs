@@ -212,7 +212,9 @@ async fn answer(
         }
         Err(error) if is_final(error.status) => {
             let of_query = read("", b"").unwrap_or_default();
-            return refuse_body(api, (&token, tenant), error, of_query).await.into_response();
+            return Box::pin(refuse_body(api, (&token, tenant), error, of_query))
+                .await
+                .into_response();
         }
         Err(error) => return error.into_response(),
     };

@@ -161,19 +161,11 @@ impl Upload {
         let busy = || ServiceError::Overloaded("the cluster is saving all that it can".into());
         let ticket = Client::unless_input_ends(admitted).await.ok_or_else(busy)??;
         let mut charge = Charge::new(gateway)?;
-        let receiving = async {
-            let mut receiving = pin!(receive(body, bytes_max, &mut charge));
-            if let Ok(bytes) = timeout(RESERVED_FOR, &mut receiving).await {
-                return bytes;
-            }
-            ticket.resize(0);
-            receiving.await
+        // A tracker's request has no body, and needs no timers for one.
+        let mut bytes = match announced {
+            Some(0) => Vec::new(),
+            _ => Box::pin(receive_in_time(gateway, body, bytes_max, &ticket, &mut charge)).await?,
         };
-        let allowed = gateway.limits.body_time_max;
-        let crowded_out =
-            || ApiError::overloaded("the body stalled while this node was short of room");
-        let received = Client::unless_dropped(timeout(allowed, receiving)).await;
-        let mut bytes = received.ok_or_else(crowded_out)?.map_err(|_| slow_body(allowed))??;
         ticket.resize(fixes_in(bytes.len()));
         if gzipped {
             (bytes, charge) =
@@ -181,6 +173,28 @@ impl Upload {
         }
         Ok(Received { ticket, body: bytes.into(), charge, origin: origin.into() })
     }
+}
+
+/// The ticket's room is given up if the body is slow.
+async fn receive_in_time(
+    gateway: &Gateway,
+    body: Body,
+    bytes_max: usize,
+    ticket: &Ticket,
+    charge: &mut Charge,
+) -> Result<Vec<u8>, ApiError> {
+    let mut receiving = pin!(receive(body, bytes_max, charge));
+    let receiving = pin!(async {
+        if let Ok(bytes) = timeout(RESERVED_FOR, &mut receiving).await {
+            return bytes;
+        }
+        ticket.resize(0);
+        receiving.await
+    });
+    let allowed = gateway.limits.body_time_max;
+    let crowded_out = || ApiError::overloaded("the body stalled while this node was short of room");
+    let received = Client::unless_dropped(pin!(timeout(allowed, receiving))).await;
+    received.ok_or_else(crowded_out)?.map_err(|_| slow_body(allowed))?
 }
 
 async fn receive(body: Body, bytes_max: usize, charge: &mut Charge) -> Result<Vec<u8>, ApiError> {

@@ -107,12 +107,23 @@ fn limit_ms(charter: &Charter, wall_ms: Millis) -> Millis {
 /// Holds back the fixes that may still be ahead.
 pub async fn screen(node: &IngestNode, fixes: &FixBatch) -> Result<Withheld> {
     let charter = node.known_charter()?;
-    let times_ms = || fixes.iter().map(|(_, fix)| fix.time_ms);
     // One of the two may be a wrong clock's.
     let clear_ms = limit_ms(&charter, node.wall_ms().min(node.guessed_wall_ms()) - TOLERANCE_MS);
     if fixes.span_ms().is_none_or(|(_, last_ms)| last_ms <= clear_ms) {
         return Ok(Withheld::default());
     }
+    // Boxed, or every request would keep room for it.
+    Box::pin(screen_doubtful(node, fixes, clear_ms)).await
+}
+
+/// Some of the fixes are later than `clear_ms`, up to which none can be ahead.
+async fn screen_doubtful(
+    node: &IngestNode,
+    fixes: &FixBatch,
+    clear_ms: Millis,
+) -> Result<Withheld> {
+    let charter = node.known_charter()?;
+    let times_ms = || fixes.iter().map(|(_, fix)| fix.time_ms);
     let (voters, wall_ms) = match own_bounds_ms(node) {
         Some((voters, wall_ms)) => (voters, Some(wall_ms)),
         None => {

@@ -73,7 +73,7 @@ pub async fn spare_stored(node: &ReadNode, fixes: &FixBatch, ingested: &mut Inge
         }
         ingested.retry_cause = ingested.retry_cause.take().or(track.err());
     }
-    let kept = keep_alarms(&node.ingest, &alarms).await;
+    let kept = Box::pin(keep_alarms(&node.ingest, &alarms)).await;
     for (row, outcome) in news.into_iter().zip(kept.verdicts).filter(|it| it.1 != Verdict::Kept) {
         ingested.verdicts[row] = outcome;
     }
