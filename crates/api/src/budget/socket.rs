@@ -2,7 +2,6 @@
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
-use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -21,8 +20,6 @@ const BUFFER_BYTES_FIRST: usize = 8 << 10;
 /// Any upload may fill so much, with a TLS record and the start of the next. Only long headers
 /// fill more, and they cost their connection if there is no room.
 const BUFFER_BYTES_USUAL: usize = 24 << 10;
-/// TLS asks for 4 KiB at a time. For a stream of messages longer than this, the kernel is asked for so much.
-const READ_AHEAD_BYTES: usize = 64 << 10;
 /// Without a bound, Linux keeps megabytes for a client that does not read, and tells of a slow
 /// one's progress only once a third of them are gone.
 #[cfg(target_os = "linux")]
@@ -93,10 +90,6 @@ pub struct MeteredSocket {
     share: Share,
     /// Buffers keep their largest size while the connection lasts.
     buffer_bytes: usize,
-    /// Empty unless it reads ahead.
-    ahead: Box<[u8]>,
-    /// The part of that which has yet to be given out.
-    unread: Range<usize>,
 }
 
 impl MeteredSocket {
@@ -108,40 +101,7 @@ impl MeteredSocket {
         client.note_connected(Arc::downgrade(&wire));
         let mut share = connections.open(Some(client.clone()));
         share.overdraw(CONNECTION_BYTES);
-        Ok(Self {
-            wire,
-            client,
-            share,
-            buffer_bytes: BUFFER_BYTES_FIRST,
-            ahead: Box::default(),
-            unread: 0..0,
-        })
-    }
-
-    fn poll_wire(
-        &mut self,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        if self.unread.is_empty() {
-            if self.ahead.is_empty()
-                && self.buffer_bytes > READ_AHEAD_BYTES
-                && self.client.is_stream()
-            {
-                self.share.overdraw(READ_AHEAD_BYTES);
-                self.ahead = vec![0; READ_AHEAD_BYTES].into();
-            }
-            if self.ahead.is_empty() {
-                return self.wire.lock().poll_read(context, buffer);
-            }
-            let mut ahead = ReadBuf::new(&mut self.ahead);
-            ready!(self.wire.lock().poll_read(context, &mut ahead))?;
-            self.unread = 0..ahead.filled().len();
-        }
-        let count = self.unread.len().min(buffer.remaining());
-        buffer.put_slice(&self.ahead[self.unread.start..][..count]);
-        self.unread.start += count;
-        Poll::Ready(Ok(()))
+        Ok(Self { wire, client, share, buffer_bytes: BUFFER_BYTES_FIRST })
     }
 }
 
@@ -153,7 +113,7 @@ impl AsyncRead for MeteredSocket {
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         let is_discarding = self.client.is_discarding();
-        ready!(self.poll_wire(context, buffer))?;
+        ready!(self.wire.lock().poll_read(context, buffer))?;
         let buffered = self.client.note_read(buffer.filled().len() - before);
         if buffered > self.buffer_bytes {
             // A buffer grows by doubling.

@@ -9,7 +9,7 @@ use convoy_service::stream::Leads;
 use super::queue::Rows;
 
 /// A frame costs a node about as much as passing on so many rows, so smaller ones do not pay.
-const LANE_ROWS_MIN: f64 = 200.0;
+const LANE_ROWS_MIN: f64 = 500.0;
 
 /// The rows of one node, named by a key that it led when they were dealt. So they stay with a node whose
 /// other leads change, and follow that key's shard if the node dies. `None` is for any node.

@@ -272,7 +272,7 @@ impl FixBatch {
         let end = self.bytes.len() + length;
         match from.first_chunk::<USUAL_ROW_BYTES>().filter(|_| length <= USUAL_ROW_BYTES) {
             Some(usual) => self.bytes.extend_from_slice(usual),
-            None => self.bytes.extend_from_slice(&from[..length]),
+            None => extend_by_any(&mut self.bytes, &from[..length]),
         }
         self.bytes.truncate(end);
     }
@@ -363,6 +363,13 @@ fn write_fix(fix: &Fix, to: &mut [u8; FIX_BYTES_MAX]) -> usize {
     }
     to[6] = flags;
     length
+}
+
+/// It stands apart, or the compiler would join it and a copy of a fixed length into one call.
+#[cold]
+#[inline(never)]
+fn extend_by_any(bytes: &mut Vec<u8>, source: &[u8]) {
+    bytes.extend_from_slice(source);
 }
 
 #[cold]
