@@ -44,11 +44,18 @@ impl Tenant {
     /// The ID under which one of its vehicles is stored.
     pub fn stored(&self, own: &str) -> Result<Vehicle, ApiError> {
         check_vehicle(own.as_bytes()).map_err(ApiError::bad_request)?;
-        let room = VEHICLE_BYTES_MAX - self.0.len() - SEPARATOR.len();
-        if own.len() > room {
-            return Err(ApiError::bad_request(format!("the vehicle's ID has over {room} bytes")));
+        if own.len() > self.id_bytes_max() {
+            return Err(ApiError::bad_request(self.too_long()));
         }
         Ok(Vehicle::from_iter([self.as_str(), SEPARATOR, own]))
+    }
+
+    fn id_bytes_max(&self) -> usize {
+        VEHICLE_BYTES_MAX - self.0.len() - SEPARATOR.len()
+    }
+
+    fn too_long(&self) -> String {
+        format!("the vehicle's ID has over {} bytes", self.id_bytes_max())
     }
 
     /// The ID by which it knows a stored vehicle, if that is its own.
@@ -95,19 +102,21 @@ impl Tenant {
         let (mut refused, mut claimed) =
             (Vec::from_iter(sent.refused.into_iter().zip(vehicles)), Parsed::default());
         claimed.refused_alarms = sent.refused_alarms;
+        let mut stored = self.prefix().into_bytes();
+        let prefix_bytes = stored.len();
+        claimed.fixes.reserve(sent.fixes.as_bytes().len() + sent.fixes.len() * prefix_bytes);
         for ((vehicle, fix), index) in sent.fixes.iter().zip(sent.indexes) {
-            match self.stored(&String::from_utf8_lossy(vehicle)) {
-                Ok(stored) => {
-                    claimed.fixes.push(stored.as_bytes(), &fix).expect("both are checked");
-                    claimed.indexes.push(index);
-                }
-                Err(error) => {
-                    refused.push(((index as usize, error.message), None));
-                    claimed
-                        .refused_alarms
-                        .extend((!fix.alarms.is_empty()).then_some((index as usize, Ok(fix))));
-                }
+            stored.truncate(prefix_bytes);
+            stored.extend_from_slice(vehicle);
+            if stored.len() <= VEHICLE_BYTES_MAX {
+                claimed.fixes.push(&stored, &fix).expect("both are checked");
+                claimed.indexes.push(index);
+                continue;
             }
+            refused.push(((index as usize, self.too_long()), None));
+            claimed
+                .refused_alarms
+                .extend((!fix.alarms.is_empty()).then_some((index as usize, Ok(fix))));
         }
         refused.sort_by_key(|((index, _), _)| *index);
         (claimed.refused, claimed.refused_vehicles) = refused.into_iter().unzip();

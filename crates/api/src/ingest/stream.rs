@@ -199,14 +199,15 @@ async fn answer(
     };
     let service = api.service.clone();
     let render = move |answer: IngestAnswer, parsed: &Parsed| {
-        let mut shards = Vec::new();
+        let mut vehicles = Vec::new();
         if answer.refused.iter().any(|it| it.status == RefusalStatus::Retry) {
-            shards.resize(parsed.fixes.len() + parsed.refused.len(), 0);
+            vehicles.resize(parsed.fixes.len() + parsed.refused.len(), None);
             for ((vehicle, _), &index) in parsed.fixes.iter().zip(&parsed.indexes) {
-                shards[index as usize] = service.shard_of(vehicle);
+                vehicles[index as usize] = Some(vehicle);
             }
         }
-        text(&Notice::Answer(Answer::new(frame, answer, |index| shards[index])))
+        let shard_of = |index: usize| vehicles[index].map_or(0, |it| service.shard_of(it));
+        text(&Notice::Answer(Answer::new(frame, answer, shard_of)))
     };
     let saved = async { save_as(&api, received?, PushBack::Never, parse, render).await };
     saved.await.unwrap_or_else(|ApiError { status, message: error, .. }| {
