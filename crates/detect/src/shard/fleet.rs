@@ -207,6 +207,18 @@ impl Fleet {
         guesses
     }
 
+    /// Starts to load those slots' IDs that are not in their records.
+    #[inline(always)]
+    fn prefetch_long_ids(&self, guesses: &[Option<Slot>]) {
+        if self.long_id_bytes > self.records.len() {
+            for &slot in guesses.iter().flatten() {
+                let id = self.records[slot as usize].vehicle.as_bytes().as_ptr_range();
+                prefetch_far(id.start);
+                prefetch_far(id.end.wrapping_sub(1));
+            }
+        }
+    }
+
     #[inline(always)]
     pub fn confirm(&self, guess: Option<Slot>, vehicle: &[u8]) -> Option<Slot> {
         match guess {
@@ -231,6 +243,7 @@ impl Fleet {
             }
             assert!(hashed + guessed > 0, "a batch has whole rows");
             self.index.prefetch(&hashes[..hashed]);
+            self.prefetch_long_ids(&guesses[..guessed]);
             for &guess in &guesses[..guessed] {
                 let (vehicle, fix) = FixBatch::read_row(&mut rest).expect("it has been hashed");
                 each(vehicle, &fix, self.confirm(guess, vehicle));

@@ -5,14 +5,19 @@
 
 use convoy_core::Millis;
 use convoy_core::prefetch::{prefetch, prefetch_far};
+use fearless_simd::{dispatch, i64x8, prelude::*, u64x8};
 
 use super::Shard;
+use super::fixes::Rule;
 use super::fleet::Slot;
-use super::page::PAGE_SLOTS;
+use super::form::{NARROW_STAMP_END, STAMP_SHIFT};
+use super::page::{PAGE_SLOTS, Page, Preload, WORDS_BEFORE};
 use super::tracks::BUCKET_SLOTS;
 
 /// A bit of [`Head::ticks`] stands for 2^10 ms.
 const TICK_SHIFT: u32 = 10;
+/// A new leader reads so many of each narrow track's last fixes.
+const FIXES_READ: usize = 8;
 /// Heads are made afresh before their times can overflow.
 const AGE_MS_MAX: Millis = 1 << 30;
 
@@ -142,30 +147,66 @@ impl Shard {
         }
         let mut heads = Heads { base_ms: from_ms - 1, heads: Vec::new(), is_in_use: true };
         heads.resize(self.slots());
-        let pages = self.fleet.tracks.pages();
-        for (number, own) in heads.heads.chunks_mut(PAGE_SLOTS).enumerate() {
-            for (place, head) in own.iter_mut().enumerate() {
-                pages.get(number + 1).inspect(|next| next.prefetch_share(place));
-                let fixes = pages[number].fixes(place, &self.rule).latest_first();
-                for fix in fixes.take_while(|fix| fix.time_ms >= from_ms) {
-                    let time_ms = (fix.time_ms - heads.base_ms) as u32;
-                    head.latest_ms = head.latest_ms.max(time_ms);
-                    let Some(tick) = 1_u64.checked_shl(head.ticks_back(time_ms)) else { break };
-                    head.ticks |= tick;
-                }
+        let epochs = [self.inbox.sealed_epoch, self.epoch()];
+        let (pages, base_ms) = (self.fleet.tracks.pages(), heads.base_ms);
+        let by_bucket = heads.heads.chunks_mut(BUCKET_SLOTS).zip(&mut self.inbox.buckets);
+        for (first, (own, bucket)) in (0..).step_by(BUCKET_SLOTS / PAGE_SLOTS).zip(by_bucket) {
+            for (number, own) in (first..).zip(own.chunks_mut(PAGE_SLOTS)) {
+                let (page, next) =
+                    (&pages[number], pages.get(number + 1).unwrap_or(&pages[number]));
+                dispatch!(self.level, simd => fill(simd, own, base_ms, [page, next], &self.rule));
             }
-        }
-        let (sealed, open) = (self.inbox.sealed_epoch, self.epoch());
-        for (first, bucket) in (0..).step_by(BUCKET_SLOTS).zip(&mut self.inbox.buckets) {
             for at in 0..bucket.rows.len() {
-                let (row, epoch) =
-                    (bucket.rows[at], if at < bucket.sealed { &sealed } else { &open });
-                let time_ms = row.time_ms(epoch);
+                let row = bucket.rows[at];
+                let time_ms = row.time_ms(&epochs[usize::from(at >= bucket.sealed)]);
                 if time_ms >= from_ms {
-                    bucket.link(at, &mut heads.mark(first + row.place() as Slot, time_ms).last_row);
+                    let head = &mut own[row.place()];
+                    head.mark((time_ms - base_ms) as u32);
+                    bucket.link(at, &mut head.last_row);
                 }
             }
         }
         heads
+    }
+}
+
+/// Makes the heads of a page's tracks, and starts to load the next page. Their times count from `base_ms`.
+#[inline(always)]
+fn fill<S: Simd>(
+    simd: S,
+    heads: &mut [Head],
+    base_ms: Millis,
+    [page, next]: [&Page; 2],
+    rule: &Rule,
+) {
+    let mut next = Preload::new(next);
+    // No narrow fix reaches the base from further back.
+    let page_ms = (page.base_ms - base_ms).max(-Millis::from(NARROW_STAMP_END));
+    for (place, (head, track)) in heads.iter_mut().zip(&page.places.tracks).enumerate() {
+        next.step(3);
+        if place % 4 == 0 {
+            next.step_places(place..place + 4);
+        }
+        let read = usize::from(track.len).min(FIXES_READ);
+        let words =
+            u64x8::from_slice(simd, &page.words[WORDS_BEFORE + track.end() - read..][..FIXES_READ]);
+        let offsets: i64x8<S> = (words >> (STAMP_SHIFT + rule.lead_bits)).bitcast();
+        let times: [i64; FIXES_READ] = (offsets + page_ms).max(0).into();
+        head.latest_ms = if read == 0 { 0 } else { times[read - 1] as u32 };
+        let ticks_back = |at: usize| head.ticks_back(times[at] as u32);
+        let mut ticks = 0;
+        for at in 0..FIXES_READ {
+            ticks |= u64::from(at < read).unbounded_shl(ticks_back(at));
+        }
+        // There may be a fix at any time before those that were read.
+        head.ticks =
+            ticks | if read == FIXES_READ { u64::MAX.unbounded_shl(ticks_back(0)) } else { 0 };
+    }
+    for (&place, fixes) in &page.wide {
+        let times_ms =
+            fixes.iter().map(|fix| page.base_ms + Millis::from(rule.offset_ms(fix.stamp)));
+        for time_ms in times_ms.rev().take_while(|&time_ms| time_ms > base_ms) {
+            heads[place].mark((time_ms - base_ms) as u32);
+        }
     }
 }

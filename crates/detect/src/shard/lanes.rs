@@ -10,10 +10,10 @@ use fearless_simd::{prelude::*, u32x16};
 
 use super::fixes::{Rule, Window};
 use super::form::{NARROW_STAMP_END, STAMP_SHIFT, fields, stamp_of};
-use super::page::{PAGE_SLOTS, Page, Preload, WORDS_BEFORE};
+use super::page::{PAGE_SLOTS, Page, WORDS_BEFORE};
 use crate::track::{Corner, PICKS, RECKON_BASE_MS, Spot, segment_of};
 
-const LANES: usize = 16;
+pub const LANES: usize = 16;
 /// A segment's start, its end, and the five of its mean.
 const INSTANTS: usize = 7;
 /// So many of a track's fixes are compared with an instant at once.
@@ -27,7 +27,13 @@ const UNUSUAL: i32 = 2;
 
 /// Some narrow tracks, by column.
 #[repr(align(64))]
-pub struct Lanes {
+pub struct Lanes<'a> {
+    rule: &'a Rule,
+    window: &'a Window,
+    /// The base of the pages that the bounds are for.
+    base_ms: Option<Millis>,
+    /// The stamps of just after each instant, and then that of the view's start.
+    bounds: [u32; INSTANTS + 1],
     /// For each instant, the two fixes through it and the two after. Those that the view lacks are anything.
     around: [[[u64; 4]; LANES]; INSTANTS],
     picks: [[u64; LANES]; PICKS],
@@ -65,9 +71,13 @@ fn counter<S: Simd>(simd: S, run: &[u64; RUN], len: usize) -> impl Fn(u32) -> us
     }
 }
 
-impl Lanes {
-    pub fn new() -> Self {
+impl<'a> Lanes<'a> {
+    pub fn new(rule: &'a Rule, window: &'a Window) -> Self {
         Self {
+            rule,
+            window,
+            base_ms: None,
+            bounds: [0; INSTANTS + 1],
             around: [[[0; 4]; LANES]; INSTANTS],
             picks: [[0; LANES]; PICKS],
             passed: [[0; LANES]; INSTANTS + 1],
@@ -77,72 +87,72 @@ impl Lanes {
         }
     }
 
-    /// Hands over the places and the segments of those of a page's first `slots` tracks that have one, some at a
-    /// time and in order. It starts to load the `next` page meanwhile.
+    /// Some tracks' segments, and whether each has one. `track_of` gives a lane's page and place, and all those
+    /// pages have one base. `preload` is called once for each lane, while that is loaded.
     #[inline(always)]
-    pub fn each_run<S: Simd>(
+    pub fn segments<'p, S: Simd>(
         &mut self,
         simd: S,
-        (page, slots, next): (&Page, usize, Option<&Page>),
-        (rule, window): (&Rule, &Window),
-        mut each: impl FnMut(&[u32], &[Segment]),
-    ) {
-        let base_ms = (page.base_ms - window.instants.end_ms()).clamp(-FAR_MS, FAR_MS) as i32;
-        // Just after each instant, and then the view's start.
-        let bounds = std::array::from_fn(|at| {
-            let bound_ms = window.instants.0.get(at).map_or(Millis::MIN, |it| it + 1);
-            let bound = rule.stamps_before(bound_ms.max(window.view_from_ms), page.base_ms);
-            bound.min(NARROW_STAMP_END.into()) as u32
-        });
-        let mut next = Preload::new(next.unwrap_or(page));
-        for first in (0..slots.min(PAGE_SLOTS)).step_by(LANES) {
-            self.load(simd, (page, first, &mut next), (rule, window), &bounds);
-            self.pick(rule, window, base_ms);
-            let mut segments = self.segments(rule, window, base_ms);
-            let (mut places, mut count) = ([0; LANES], 0);
-            for (lane, mut flags) in self.flags.into_iter().enumerate() {
-                if flags & UNUSUAL != 0
-                    && let Some(segment) = page.fixes(first + lane, rule).segment(window)
-                {
-                    (segments[lane], flags) =
-                        (segment.allowing_for_noise(rule.settings.radius_m), 0);
-                }
-                places[count % LANES] = (first + lane) as u32;
-                segments[count % LANES] = segments[lane];
-                count += usize::from(flags == 0);
-            }
-            each(&places[..count], &segments[..count]);
+        track_of: impl Fn(usize) -> (&'p Page, usize),
+        preload: impl FnMut(usize),
+    ) -> ([Segment; LANES], [bool; LANES]) {
+        let (rule, window, base_ms) = (self.rule, self.window, track_of(0).0.base_ms);
+        if self.base_ms.replace(base_ms) != Some(base_ms) {
+            self.bounds = std::array::from_fn(|at| {
+                let bound_ms = window.instants.0.get(at).map_or(Millis::MIN, |it| it + 1);
+                let bound = rule.stamps_before(bound_ms.max(window.view_from_ms), base_ms);
+                bound.min(NARROW_STAMP_END.into()) as u32
+            });
         }
+        let base_ms = (base_ms - window.instants.end_ms()).clamp(-FAR_MS, FAR_MS) as i32;
+        self.load(simd, &track_of, preload);
+        self.pick(rule, window, base_ms);
+        let (mut segments, mut exist) = (self.work_out(rule, window, base_ms), [false; LANES]);
+        let mut all_flags = 0;
+        for lane in 0..LANES {
+            exist[lane] = self.flags[lane] == 0;
+            all_flags |= self.flags[lane];
+        }
+        if all_flags & UNUSUAL != 0 {
+            for lane in (0..LANES).filter(|&lane| self.flags[lane] & UNUSUAL != 0) {
+                let (page, place) = track_of(lane);
+                if let Some(segment) = page.fixes(place, rule).segment(window) {
+                    segments[lane] = segment.allowing_for_noise(rule.settings.radius_m);
+                    exist[lane] = true;
+                }
+            }
+        }
+        (segments, exist)
     }
 
-    /// Finds the fixes around each instant, for the tracks from a place on.
+    /// Finds the fixes around each instant.
     #[inline(always)]
-    fn load<S: Simd>(
+    fn load<'p, S: Simd>(
         &mut self,
         simd: S,
-        (page, first, next): (&Page, usize, &mut Preload),
-        (rule, window): (&Rule, &Window),
-        bounds: &[u32; INSTANTS + 1],
+        track_of: &impl Fn(usize) -> (&'p Page, usize),
+        mut preload: impl FnMut(usize),
     ) {
-        next.step_places(first..first + LANES);
-        let highest = bounds.iter().copied().fold(0, u32::max);
-        let tracks: &[_; LANES] =
-            page.places.tracks[first..].first_chunk().expect("lanes fill a page");
-        for (lane, track) in tracks.iter().enumerate() {
-            [self.corners[0][lane], self.corners[1][lane]] = track.form.corner_e7();
-            self.lens[lane] = track.len.into();
-            let is_usual = !track.form.is_wide() & page.is_smooth(first + lane, window);
-            self.flags[lane] = if is_usual { 0 } else { UNUSUAL };
-        }
-        for lane in (0..LANES).filter(|_| window.hides) {
-            match page.fixes(first + lane, rule).visible(window) {
-                Some(visible) if self.flags[lane] == 0 => self.lens[lane] = visible.len() as i32,
-                _ => self.flags[lane] = UNUSUAL,
+        let Self { rule, window, bounds, .. } = *self;
+        let highest = bounds.into_iter().fold(0, u32::max);
+        for lane in 0..LANES {
+            preload(lane);
+            let (page, place) = track_of(lane);
+            let track = &page.places.tracks[place % PAGE_SLOTS];
+            let (mut len, mut is_usual) = (
+                track.len.into(),
+                !track.form.is_wide() & page.is_smooth(place % PAGE_SLOTS, window),
+            );
+            if window.hides && is_usual {
+                match page.fixes(place, rule).visible(window) {
+                    Some(visible) => len = visible.len(),
+                    None => is_usual = false,
+                }
             }
-        }
-        for (lane, track) in tracks.iter().enumerate() {
-            next.step(3);
-            let (words, len) = (&page.words[track.start as usize..], self.lens[lane] as usize);
+            [self.corners[0][lane], self.corners[1][lane]] = track.form.corner_e7();
+            self.lens[lane] = len as i32;
+            self.flags[lane] = if is_usual { 0 } else { UNUSUAL };
+            let words = &page.words[track.start as usize..];
             let near: &[u64; RUN + 4] = words.first_chunk().expect("words follow");
             let run: &[u64; RUN] = near[WORDS_BEFORE..].first_chunk().expect("it is longer");
             if (len <= RUN) | (stamp_of(run[RUN - 1]) >= highest) {
@@ -227,7 +237,7 @@ impl Lanes {
     }
 
     #[inline(always)]
-    fn segments(&self, rule: &Rule, window: &Window, base_ms: i32) -> [Segment; LANES] {
+    fn work_out(&self, rule: &Rule, window: &Window, base_ms: i32) -> [Segment; LANES] {
         let from_base = |after_end_ms| Corner::time_ms(after_end_ms - f64::from(base_ms));
         let instants_ms = window.instants.after_end_ms().map(from_base);
         let (radius_m, mut columns) = (rule.settings.radius_m, [[0_u64; LANES]; 4]);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use convoy_core::prefetch::{prefetch_far, prefetch_slice};
+use convoy_core::prefetch::prefetch_far;
 use convoy_core::{Millis, Slice};
 
 use super::allocated;
@@ -140,7 +140,8 @@ impl Page {
 
     #[inline(always)]
     pub fn is_smooth(&self, place: usize, window: &Window) -> bool {
-        window.is_smooth(self.base_ms, self.places.tracks[place].smooth_from_ms())
+        let track = &self.places.tracks[place];
+        track.smooth_from == 0 || window.is_smooth(self.base_ms, track.smooth_from_ms())
     }
 
     /// Whether no merge has written it.
@@ -226,7 +227,16 @@ impl Page {
 
     #[inline(always)]
     pub fn prefetch_track(&self, place: usize) {
-        prefetch_slice(self.words_of(&self.places.tracks[place]));
+        // A processor drops most of a long run of prefetches into its nearest cache.
+        let track = &self.places.tracks[place];
+        let words = self.words.as_ptr().wrapping_add(WORDS_BEFORE + track.start as usize);
+        let mut at = 0;
+        while at < LINE_WORDS + usize::from(track.len) {
+            prefetch_far(words.wrapping_add(at));
+            prefetch_far(words.wrapping_add(at + LINE_WORDS));
+            prefetch_far(words.wrapping_add(at + 2 * LINE_WORDS));
+            at += 3 * LINE_WORDS;
+        }
     }
 
     /// For a pass over all pages, which calls this for each place of the page before. That spreads the

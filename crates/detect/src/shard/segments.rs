@@ -10,12 +10,9 @@ use super::Shard;
 use super::fixes::Window;
 use super::fleet::Slot;
 use super::history::set_bits;
-use super::lanes::Lanes;
-use super::page::PAGE_SLOTS;
+use super::lanes::{LANES, Lanes};
+use super::page::{PAGE_SLOTS, Preload};
 use crate::track::Judgement;
-
-/// How many vehicles ahead memory is fetched.
-const PREFETCH_AHEAD: usize = 8;
 
 /// The segments of one shard's vehicles in one slice, in the order of their keys.
 #[derive(Clone, Debug)]
@@ -59,6 +56,35 @@ impl Segments {
         segments.extend_from_slice(&self.segments[copied..]);
         Self { slice: self.slice, segments, keys, seen: self.seen.clone() }
     }
+}
+
+/// Does what [`Segments::spliced`] does to one list, in place. `item` gives that of a key and its new segment.
+fn splice<T: Copy + Default>(
+    items: &mut Vec<T>,
+    edits: &[(usize, u32, Option<Segment>)],
+    item: impl Fn(u32, Segment) -> T,
+) {
+    // The items that follow each edit, and where they go.
+    let (mut runs, mut len) = (Vec::new(), edits.first().map_or(items.len(), |edit| edit.0));
+    for (index, &(at, _, segment)) in edits.iter().enumerate() {
+        let end = edits.get(index + 1).map_or(items.len(), |next| next.0);
+        let (run, to) =
+            (at + usize::from(segment.is_none())..end, len + usize::from(segment.is_some()));
+        len = to + run.len();
+        runs.push((run, to));
+    }
+    items.resize(len.max(items.len()), T::default());
+    // In this order, none is written over before it has moved.
+    let down = runs.iter().filter(|(run, to)| *to < run.start);
+    for (run, to) in down.chain(runs.iter().rev().filter(|(run, to)| *to > run.start)) {
+        items.copy_within(run.clone(), *to);
+    }
+    for (&(_, key, segment), (_, to)) in edits.iter().zip(&runs) {
+        if let Some(segment) = segment {
+            items[to - 1] = item(key, segment);
+        }
+    }
+    items.truncate(len);
 }
 
 impl Shard {
@@ -160,19 +186,23 @@ impl Shard {
         let (pages, window) = (self.fleet.tracks.pages(), self.window_on(slice, judgement));
         let mut segments = Vec::with_capacity(self.vehicles());
         let mut keys = Vec::with_capacity(self.vehicles());
-        let mut lanes = Lanes::new();
+        let mut lanes = Lanes::new(&self.rule, &window);
         for (number, page) in pages.iter().enumerate() {
-            let (first, next) = (number * PAGE_SLOTS, pages.get(number + 1).map(|next| &**next));
-            lanes.each_run(
-                simd,
-                (page, self.slots() - first, next),
-                (&self.rule, &window),
-                #[inline(always)]
-                |places, found| {
-                    keys.extend(places.iter().map(|place| self.key_of(first as Slot + place)));
-                    segments.extend_from_slice(found);
-                },
-            );
+            let (first_slot, page) = (number * PAGE_SLOTS, &**page);
+            let mut next = Preload::new(pages.get(number + 1).map_or(page, |next| next));
+            for first in (0..PAGE_SLOTS.min(self.slots() - first_slot)).step_by(LANES) {
+                next.step_places(first..first + LANES);
+                let (mut found, exist) =
+                    lanes.segments(simd, |lane| (page, first + lane), |_| next.step(3));
+                let (mut found_keys, mut count) = ([0; LANES], 0);
+                for (lane, exists) in exist.into_iter().enumerate() {
+                    found_keys[count % LANES] = self.key_of((first_slot + first + lane) as Slot);
+                    found[count % LANES] = found[lane];
+                    count += usize::from(exists);
+                }
+                keys.extend_from_slice(&found_keys[..count]);
+                segments.extend_from_slice(&found[..count]);
+            }
         }
         let seen = (self.touched_identity.clone(), self.touched.len());
         Segments { slice, segments, keys, seen }
@@ -189,28 +219,53 @@ impl Shard {
         self.require_views();
         let slots = self.touched_since(*seen);
         earlier.seen.1 = self.touched.len();
-        let window = self.window();
         let (mut edits, mut at, mut changed) = (Vec::new(), 0, false);
-        for (index, &slot) in slots.iter().enumerate() {
-            if let Some(&far) = slots.get(index + 2 * PREFETCH_AHEAD) {
-                self.fleet.tracks.prefetch_place(far);
-                self.fleet.prefetch_fixes(slots[index + PREFETCH_AHEAD]);
-            }
+        let put_right = |slot, segment| {
             let key = self.key_of(slot);
             at += earlier.keys[at..].iter().take_while(|&&before| before < key).count();
             let had_one = earlier.keys.get(at) == Some(&key);
-            match self.segment_in(slot, &window) {
+            match segment {
                 Some(segment) if had_one => {
                     changed |= std::mem::replace(&mut earlier.segments[at], segment) != segment;
                 }
                 None if !had_one => {}
                 segment => edits.push((at, key, segment)),
             }
-        }
-        if !edits.is_empty() {
-            *earlier = earlier.spliced(&edits);
-        }
+        };
+        dispatch!(self.level, simd => self.each_segment(simd, &slots, put_right));
+        splice(&mut earlier.keys, &edits, |key, _| key);
+        splice(&mut earlier.segments, &edits, |_, segment| segment);
         changed || !edits.is_empty()
+    }
+
+    /// Hands over the segment of each of some slots, in their order.
+    #[inline(always)]
+    fn each_segment(
+        &self,
+        simd: impl Simd,
+        mut slots: &[Slot],
+        mut each: impl FnMut(Slot, Option<Segment>),
+    ) {
+        let (tracks, window) = (&self.fleet.tracks, self.window());
+        let mut lanes = Lanes::new(&self.rule, &window);
+        let base_ms = |&slot: &Slot| tracks.place_of(slot).0.base_ms;
+        while let Some(first) = slots.first() {
+            let count =
+                slots.iter().take(LANES).take_while(|it| base_ms(it) == base_ms(first)).count();
+            let slot_at = |at: usize| slots[at.min(slots.len() - 1)];
+            let (found, exist) = lanes.segments(
+                simd,
+                |lane| tracks.place_of(slots[lane.min(count - 1)]),
+                |lane| {
+                    tracks.prefetch_place(slot_at(lane + 2 * LANES));
+                    tracks.prefetch_fixes(slot_at(lane + LANES));
+                },
+            );
+            for lane in 0..count {
+                each(slots[lane], exist[lane].then_some(found[lane]));
+            }
+            slots = &slots[count..];
+        }
     }
 
     /// The slots in the list of touched ones from an index on, each once and in order.

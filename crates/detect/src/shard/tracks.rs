@@ -87,6 +87,12 @@ impl Tracks {
         self.0.iter().map(|page| page.memory_bytes()).sum()
     }
 
+    /// A slot's page, and its place in that.
+    #[inline(always)]
+    pub fn place_of(&self, slot: Slot) -> (&Page, usize) {
+        (&self.0[slot as usize / PAGE_SLOTS], slot as usize % PAGE_SLOTS)
+    }
+
     #[inline(always)]
     pub fn fixes<'a>(&'a self, slot: Slot, rule: &'a Rule) -> Fixes<'a> {
         self.0[slot as usize / PAGE_SLOTS].fixes(slot as usize % PAGE_SLOTS, rule)
@@ -96,7 +102,7 @@ impl Tracks {
     #[inline(always)]
     pub fn prefetch_place(&self, slot: Slot) {
         let page = &self.0[slot as usize / PAGE_SLOTS];
-        prefetch(&raw const page.places.tracks[slot as usize % PAGE_SLOTS]);
+        prefetch_far(&raw const page.places.tracks[slot as usize % PAGE_SLOTS]);
     }
 
     #[inline(always)]
