@@ -178,10 +178,16 @@ impl Local {
     ) {
         let shards = self.lanes.len();
         assert_eq!(companions.len(), shards, "each shard has one companion");
-        self.deal(batches);
+        if shards > 1 {
+            self.deal(batches);
+        }
         let lanes = self.lanes.par_iter_mut().zip(companions).enumerate();
         lanes.for_each(|(index, (lane, companion))| {
-            let hands = self.dealt.iter().map(|hands| &hands[index]);
+            let hands = match shards {
+                1 => Vec::from_iter(batches),
+                _ => self.dealt.iter().map(|hands| &hands[index]).collect(),
+            };
+            let hands = hands.into_iter();
             let mut received_ms = hands.clone().flat_map(|hand| &hand.received_ms);
             lane.shard.ingest_rows(hands.flat_map(ReceivedBatch::iter), |vehicle, fix, verdict| {
                 let received_ms = *received_ms.next().expect("each fix has a time");

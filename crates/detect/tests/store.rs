@@ -302,6 +302,16 @@ struct Run {
 }
 
 impl Run {
+    fn new(rng: StdRng, settings: Settings, first: Slice) -> Self {
+        let copy = |_| Copy {
+            local: Local::new(settings, 1, first),
+            files: BTreeMap::new(),
+            early: BTreeMap::new(),
+        };
+        let copies = std::array::from_fn(copy);
+        Self { rng, settings, model: Model::default(), copies, leader: 0, compared: 0 }
+    }
+
     /// Has the leader make an entry of some rows for each shard, and every copy take those.
     fn offer(&mut self, rows: &[Row]) {
         let received_ms = rows[rows.len() - 1].2;
@@ -372,15 +382,8 @@ impl Run {
 
 /// Returns how many segments it has compared. `moves` is the chance of a handover in a slice.
 fn run(mut rng: StdRng, settings: Settings, rows: &[Row], moves: f64) -> usize {
-    let first = settings.closed_at(rows[0].2) + 1;
-    let copy = |_| Copy {
-        local: Local::new(settings, 1, first),
-        files: BTreeMap::new(),
-        early: BTreeMap::new(),
-    };
     let lags = rng.random_bool(0.3);
-    let copies = std::array::from_fn(copy);
-    let mut run = Run { rng, settings, model: Model::default(), copies, leader: 0, compared: 0 };
+    let mut run = Run::new(rng, settings, settings.closed_at(rows[0].2) + 1);
     for rows in rows.chunk_by(|a, b| settings.closed_at(a.2) == settings.closed_at(b.2)) {
         let sealed = settings.closed_at(rows[0].2);
         run.seal(sealed);
@@ -425,4 +428,45 @@ fn so_do_those_of_a_large_shard() {
     let mut rng = StdRng::seed_from_u64(0);
     let rows = traffic(10_000, &[8_000, 30_000, 30_000], &mut rng);
     assert!(on_one_thread(|| run(rng, Settings::default(), &rows, 0.0)) > 50_000);
+}
+
+/// A vehicle that drives east at 1 m/s, and is 900 m off its road whenever `is_wild` says so.
+fn steady(
+    vehicle: &str,
+    times_ms: impl Iterator<Item = Millis>,
+    is_wild: fn(Millis) -> bool,
+) -> Vec<Row> {
+    let row = |after_ms: Millis| {
+        let way_m = [after_ms as f64 / 1e3, 900.0 * f64::from(is_wild(after_ms))];
+        let fix = Fix::new(START_MS + after_ms, Point::from_degrees(52.0, 0.0).moved_m(way_m));
+        (vehicle.into(), fix, fix.time_ms)
+    };
+    times_ms.map(row).collect()
+}
+
+#[test]
+fn so_do_those_of_a_track_with_more_fixes_than_a_narrow_one_can_count() {
+    let mut rows = steady("flood", (0..70_000).chain((70_000..260_000).step_by(5_000)), |_| false);
+    rows.extend(steady("beside it", (0..260_000).step_by(3_000), |_| false));
+    rows.sort_by_key(|row| row.2);
+    assert!(on_one_thread(|| run(StdRng::seed_from_u64(1), Settings::default(), &rows, 0.0)) > 40);
+}
+
+#[test]
+fn wild_fixes_are_dropped_when_detection_is_hours_behind() {
+    const HOUR_MS: Millis = 3_600_000;
+    let rows =
+        steady("truck", (0..5 * HOUR_MS).step_by(10_000), |ms| ms % HOUR_MS == HOUR_MS - 300_000);
+    let detect_at_the_end = || {
+        let settings = Settings::default();
+        let mut run =
+            Run::new(StdRng::seed_from_u64(0), settings, settings.closed_at(START_MS) + 1);
+        for row in rows.chunks(1) {
+            run.seal(settings.closed_at(row[0].2));
+            run.offer(row);
+        }
+        run.detect_through(settings.closed_at(rows[rows.len() - 1].2));
+        run.compared
+    };
+    assert!(on_one_thread(detect_at_the_end) > 3_000);
 }

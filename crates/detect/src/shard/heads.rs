@@ -5,12 +5,13 @@
 
 use convoy_core::Millis;
 use convoy_core::prefetch::{prefetch, prefetch_far};
-use fearless_simd::{dispatch, i64x8, prelude::*, u64x8};
+use fearless_simd::{dispatch, prelude::*, u64x8};
 
 use super::Shard;
 use super::fixes::Rule;
 use super::fleet::Slot;
-use super::form::{NARROW_STAMP_END, STAMP_SHIFT};
+use super::form::NARROW_STAMP_END;
+use super::lanes::offsets_ms;
 use super::page::{PAGE_SLOTS, Page, Preload, WORDS_BEFORE};
 use super::tracks::BUCKET_SLOTS;
 
@@ -190,8 +191,7 @@ fn fill<S: Simd>(
         let read = usize::from(track.len).min(FIXES_READ);
         let words =
             u64x8::from_slice(simd, &page.words[WORDS_BEFORE + track.end() - read..][..FIXES_READ]);
-        let offsets: i64x8<S> = (words >> (STAMP_SHIFT + rule.lead_bits)).bitcast();
-        let times: [i64; FIXES_READ] = (offsets + page_ms).max(0).into();
+        let times: [i64; FIXES_READ] = (offsets_ms(rule, words) + page_ms).max(0).into();
         head.latest_ms = if read == 0 { 0 } else { times[read - 1] as u32 };
         let ticks_back = |at: usize| head.ticks_back(times[at] as u32);
         let mut ticks = 0;

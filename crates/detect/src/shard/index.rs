@@ -124,3 +124,23 @@ impl Index {
         self.used += 1;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_that_overflow_the_last_line_are_found_in_the_first() {
+        let (mut index, mut slots) = (Index::with_room(30), 0);
+        let hash = |slot: Slot| u64::MAX << 32 | u64::from(slot) << 8;
+        while !index.is_full() {
+            index.insert(hash(slots), slots);
+            slots += 1;
+        }
+        assert!(slots as usize > 2 * LINE_ENTRIES);
+        for slot in 0..=slots {
+            let known = (slot < slots).then_some(slot);
+            assert_eq!((index.guess(hash(slot)), index.find(hash(slot), |_| true)), (known, known));
+        }
+    }
+}

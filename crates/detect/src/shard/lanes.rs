@@ -6,10 +6,11 @@
 #![allow(clippy::needless_range_loop, reason = "a lane is one index into many columns")]
 
 use convoy_core::{Millis, Point, Segment};
-use fearless_simd::{prelude::*, u32x16};
+use fearless_simd::{i64x8, prelude::*, u32x16, u64x8};
 
 use super::fixes::{Rule, Window};
 use super::form::{NARROW_STAMP_END, STAMP_SHIFT, fields, stamp_of};
+use super::history::set_bits;
 use super::page::{PAGE_SLOTS, Page, WORDS_BEFORE};
 use crate::track::{Corner, PICKS, RECKON_BASE_MS, Spot, segment_of};
 
@@ -20,10 +21,6 @@ const INSTANTS: usize = 7;
 const RUN: usize = 32;
 /// A page whose base is further from the slice than this has no narrow fix near it.
 const FAR_MS: i64 = 1 << 30;
-
-/// What a lane's track gives: no segment, that of the lanes, or one that only the plain rule finds.
-const NO_SEGMENT: i32 = 1;
-const UNUSUAL: i32 = 2;
 
 /// Some narrow tracks, by column.
 #[repr(align(64))]
@@ -37,12 +34,15 @@ pub struct Lanes<'a> {
     /// For each instant, the two fixes through it and the two after. Those that the view lacks are anything.
     around: [[[u64; 4]; LANES]; INSTANTS],
     picks: [[u64; LANES]; PICKS],
-    /// How many of the view's fixes are at or before each instant, and how many of the track's are before the view.
-    passed: [[i32; LANES]; INSTANTS + 1],
+    /// How many of the track's fixes are below each bound.
+    passed: [[i64; LANES]; INSTANTS + 1],
     /// How many it has.
-    lens: [i32; LANES],
+    lens: [i64; LANES],
     corners: [[i32; LANES]; 2],
-    flags: [i32; LANES],
+    /// A bit for each lane whose track gives no segment, if it is usual.
+    lacking: u32,
+    /// And for each whose segment only the plain rule finds.
+    unusual: u32,
 }
 
 /// The stamps of sixteen narrow fixes, but the highest there is for those from an index on.
@@ -71,6 +71,25 @@ fn counter<S: Simd>(simd: S, run: &[u64; RUN], len: usize) -> impl Fn(u32) -> us
     }
 }
 
+/// Turns eight rows of four words into four columns.
+#[inline(always)]
+fn columns<S: Simd>(simd: S, rows: &[[u64; 4]]) -> [u64x8<S>; 4] {
+    let words = rows.as_flattened();
+    let (low_evens, low_odds) =
+        u64x8::from_slice(simd, &words[..8]).deinterleave(u64x8::from_slice(simd, &words[8..16]));
+    let (high_evens, high_odds) = u64x8::from_slice(simd, &words[16..24])
+        .deinterleave(u64x8::from_slice(simd, &words[24..32]));
+    let ((first, third), (second, fourth)) =
+        (low_evens.deinterleave(high_evens), low_odds.deinterleave(high_odds));
+    [first, second, third, fourth]
+}
+
+/// Some narrow fixes' times from their page's base.
+#[inline(always)]
+pub fn offsets_ms<S: Simd>(rule: &Rule, words: u64x8<S>) -> i64x8<S> {
+    (words >> (STAMP_SHIFT + rule.lead_bits)).bitcast()
+}
+
 impl<'a> Lanes<'a> {
     pub fn new(rule: &'a Rule, window: &'a Window) -> Self {
         Self {
@@ -83,11 +102,12 @@ impl<'a> Lanes<'a> {
             passed: [[0; LANES]; INSTANTS + 1],
             lens: [0; LANES],
             corners: [[0; LANES]; 2],
-            flags: [0; LANES],
+            lacking: 0,
+            unusual: 0,
         }
     }
 
-    /// Some tracks' segments, and whether each has one. `track_of` gives a lane's page and place, and all those
+    /// Some tracks' segments, and a bit for each that has one. `track_of` gives a lane's page and place, and all those
     /// pages have one base. `preload` is called once for each lane, while that is loaded.
     #[inline(always)]
     pub fn segments<'p, S: Simd>(
@@ -95,7 +115,7 @@ impl<'a> Lanes<'a> {
         simd: S,
         track_of: impl Fn(usize) -> (&'p Page, usize),
         preload: impl FnMut(usize),
-    ) -> ([Segment; LANES], [bool; LANES]) {
+    ) -> ([Segment; LANES], u32) {
         let (rule, window, base_ms) = (self.rule, self.window, track_of(0).0.base_ms);
         if self.base_ms.replace(base_ms) != Some(base_ms) {
             self.bounds = std::array::from_fn(|at| {
@@ -104,22 +124,18 @@ impl<'a> Lanes<'a> {
                 bound.min(NARROW_STAMP_END.into()) as u32
             });
         }
-        let base_ms = (base_ms - window.instants.end_ms()).clamp(-FAR_MS, FAR_MS) as i32;
+        (self.lacking, self.unusual) = (0, 0);
         self.load(simd, &track_of, preload);
-        self.pick(rule, window, base_ms);
-        let (mut segments, mut exist) = (self.work_out(rule, window, base_ms), [false; LANES]);
-        let mut all_flags = 0;
-        for lane in 0..LANES {
-            exist[lane] = self.flags[lane] == 0;
-            all_flags |= self.flags[lane];
+        for first in (0..LANES).step_by(8) {
+            self.pick(simd, first, base_ms);
         }
-        if all_flags & UNUSUAL != 0 {
-            for lane in (0..LANES).filter(|&lane| self.flags[lane] & UNUSUAL != 0) {
-                let (page, place) = track_of(lane);
-                if let Some(segment) = page.fixes(place, rule).segment(window) {
-                    segments[lane] = segment.allowing_for_noise(rule.settings.radius_m);
-                    exist[lane] = true;
-                }
+        let mut segments = self.work_out(base_ms);
+        let mut exist = !(self.lacking | self.unusual);
+        for lane in set_bits(self.unusual.into()) {
+            let (page, place) = track_of(lane);
+            if let Some(segment) = page.fixes(place, rule).segment(window) {
+                segments[lane] = segment.allowing_for_noise(rule.settings.radius_m);
+                exist |= 1 << lane;
             }
         }
         (segments, exist)
@@ -150,8 +166,8 @@ impl<'a> Lanes<'a> {
                 }
             }
             [self.corners[0][lane], self.corners[1][lane]] = track.form.corner_e7();
-            self.lens[lane] = len as i32;
-            self.flags[lane] = if is_usual { 0 } else { UNUSUAL };
+            self.lens[lane] = len as i64;
+            self.unusual |= u32::from(!is_usual) << lane;
             let words = &page.words[track.start as usize..];
             let near: &[u64; RUN + 4] = words.first_chunk().expect("words follow");
             let run: &[u64; RUN] = near[WORDS_BEFORE..].first_chunk().expect("it is longer");
@@ -174,72 +190,61 @@ impl<'a> Lanes<'a> {
                 self.note(lane, at, words, counts[at]);
             }
         }
-        let [passed @ .., before_view] = &mut self.passed;
-        for counts in passed.iter_mut().chain([&mut self.lens]) {
-            for lane in 0..LANES {
-                counts[lane] -= before_view[lane];
-            }
-        }
     }
 
     /// Notes how many of a track's fixes are below a bound. Its words start [`WORDS_BEFORE`] before it.
     #[inline(always)]
     fn note(&mut self, lane: usize, bound: usize, words: &[u64], count: usize) {
-        self.passed[bound][lane] = count as i32;
+        self.passed[bound][lane] = count as i64;
         if bound < INSTANTS {
             let around = words[WORDS_BEFORE + count - 2..].first_chunk().expect("words follow");
             self.around[bound][lane] = *around;
         }
     }
 
-    /// Does what `track::pick` does, unless a vehicle must be reckoned over more than one leg.
+    /// Does what `track::pick` does for eight lanes, unless a vehicle must be reckoned over more than one leg.
     #[inline(always)]
-    fn pick(&mut self, rule: &Rule, window: &Window, base_ms: i32) {
-        let time_ms = |word: u64| base_ms + rule.offset_ms(stamp_of(word)) as i32;
-        let is_short = |a: u64, b: u64| time_ms(b) - time_ms(a) < RECKON_BASE_MS as i32;
-        let mut are_far_reckoned = [0; LANES];
-        let mut lack_an_end = [0; LANES];
-        for at in 0..2 {
-            let instant_ms = window.instants.0[at] - window.instants.end_ms();
-            let heard_from_ms = (instant_ms - rule.settings.reckon_ms_max) as i32;
-            for lane in 0..LANES {
-                let ([earlier, before, after, _], passed) =
-                    (self.around[at][lane], self.passed[at][lane]);
-                let has_after = passed < self.lens[lane];
-                let can_reckon = (passed >= 2) & (time_ms(before) >= heard_from_ms);
-                self.picks[2 * at][lane] = if has_after { before } else { earlier };
-                self.picks[2 * at + 1][lane] = if has_after { after } else { before };
-                lack_an_end[lane] |= i32::from(!((passed >= 1) & (has_after | can_reckon)));
-                are_far_reckoned[lane] |= i32::from(!has_after & is_short(earlier, before));
+    fn pick<S: Simd>(&mut self, simd: S, first: usize, base_ms: Millis) {
+        let (lanes, rule) = (first..first + 8, self.rule);
+        let before_view = i64x8::from_slice(simd, &self.passed[INSTANTS][lanes.clone()]);
+        let len = i64x8::from_slice(simd, &self.lens[lanes.clone()]) - before_view;
+        let (mut lack_an_end, mut are_far_reckoned) = (len.simd_lt(0), len.simd_lt(0));
+        for at in 0..INSTANTS {
+            let [earlier, before, after, later] = columns(simd, &self.around[at][lanes.clone()]);
+            let passed = i64x8::from_slice(simd, &self.passed[at][lanes.clone()]) - before_view;
+            let (has_earlier, has_before) = (passed.simd_ge(2), passed.simd_ge(1));
+            let (has_after, has_later) = (passed.simd_lt(len), (passed + 1).simd_lt(len));
+            let (mut a, mut b) =
+                (has_after.select(before, earlier), has_after.select(after, before));
+            if at < 2 {
+                let heard_from_ms =
+                    self.window.instants.0[at] - rule.settings.reckon_ms_max - base_ms;
+                let can_reckon = has_earlier & offsets_ms(rule, before).simd_ge(heard_from_ms);
+                lack_an_end |= !(has_before & (has_after | can_reckon));
+                a.store_slice(&mut self.picks[2 * at][lanes.clone()]);
+                b.store_slice(&mut self.picks[2 * at + 1][lanes.clone()]);
+            } else {
+                (a, b) = (has_before.select(a, after), has_before.select(b, later));
+                let outer = [
+                    (has_earlier & has_after).select(earlier, a),
+                    (has_before & has_later).select(later, b),
+                ];
+                for (pick, words) in [outer[0], a, b, outer[1]].into_iter().enumerate() {
+                    words.store_slice(&mut self.picks[4 * (at - 1) + pick][lanes.clone()]);
+                }
             }
+            let is_short = (offsets_ms(rule, b) - offsets_ms(rule, a)).simd_lt(RECKON_BASE_MS);
+            are_far_reckoned |= !(has_before & has_after) & is_short;
         }
-        for at in 2..INSTANTS {
-            let first = 4 * (at - 1);
-            for lane in 0..LANES {
-                let [earlier, before, after, later] = self.around[at][lane];
-                let (passed, len) = (self.passed[at][lane], self.lens[lane]);
-                let (has_before, has_after) = (passed >= 1, passed < len);
-                let (a, b) = if has_after { (before, after) } else { (earlier, before) };
-                let (a, b) = if has_before { (a, b) } else { (after, later) };
-                self.picks[first][lane] = if (passed >= 2) & has_after { earlier } else { a };
-                self.picks[first + 1][lane] = a;
-                self.picks[first + 2][lane] = b;
-                self.picks[first + 3][lane] =
-                    if has_before & (passed + 1 < len) { later } else { b };
-                are_far_reckoned[lane] |= i32::from(!(has_before & has_after) & is_short(a, b));
-            }
-        }
-        for lane in 0..LANES {
-            let flag =
-                if lack_an_end[lane] != 0 { NO_SEGMENT } else { are_far_reckoned[lane] * UNUSUAL };
-            self.flags[lane] |= flag;
-        }
+        self.lacking |= (lack_an_end.to_bitmask() as u32) << first;
+        self.unusual |= ((are_far_reckoned & !lack_an_end).to_bitmask() as u32) << first;
     }
 
     #[inline(always)]
-    fn work_out(&self, rule: &Rule, window: &Window, base_ms: i32) -> [Segment; LANES] {
-        let from_base = |after_end_ms| Corner::time_ms(after_end_ms - f64::from(base_ms));
-        let instants_ms = window.instants.after_end_ms().map(from_base);
+    fn work_out(&self, base_ms: Millis) -> [Segment; LANES] {
+        let (rule, instants) = (self.rule, self.window.instants.0);
+        let instants_ms =
+            instants.map(|it| Corner::time_ms((it - base_ms).clamp(-FAR_MS, FAR_MS) as f64));
         let (radius_m, mut columns) = (rule.settings.radius_m, [[0_u64; LANES]; 4]);
         for lane in 0..LANES {
             let corner = Point { lat_e7: self.corners[0][lane], lon_e7: self.corners[1][lane] };

@@ -195,10 +195,10 @@ impl Shard {
                 let (mut found, exist) =
                     lanes.segments(simd, |lane| (page, first + lane), |_| next.step(3));
                 let (mut found_keys, mut count) = ([0; LANES], 0);
-                for (lane, exists) in exist.into_iter().enumerate() {
+                for lane in 0..LANES {
                     found_keys[count % LANES] = self.key_of((first_slot + first + lane) as Slot);
                     found[count % LANES] = found[lane];
-                    count += usize::from(exists);
+                    count += (exist >> lane & 1) as usize;
                 }
                 keys.extend_from_slice(&found_keys[..count]);
                 segments.extend_from_slice(&found[..count]);
@@ -262,7 +262,7 @@ impl Shard {
                 },
             );
             for lane in 0..count {
-                each(slots[lane], exist[lane].then_some(found[lane]));
+                each(slots[lane], (exist >> lane & 1 == 1).then_some(found[lane]));
             }
             slots = &slots[count..];
         }
