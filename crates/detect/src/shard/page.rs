@@ -197,9 +197,10 @@ impl Page {
         moved.iter_mut().for_each(|track| track.start += lacking as u32);
     }
 
-    /// Gives it so many words in all, and a little more memory, so that it seldom has to move.
+    /// Gives it so many words in all, and a little more memory, so that it seldom has to move. It keeps what a
+    /// checkpoint's merge frees, which drops a slice's fixes before the next slice's have come.
     pub fn resize(&mut self, len: usize) {
-        if !(len..len + len / 16).contains(&self.words.capacity()) {
+        if !(len..len + len / 9).contains(&self.words.capacity()) {
             let mut words = Vec::with_capacity(len + len / 48);
             words.extend_from_slice(&self.words[..len.min(self.words.len())]);
             self.words = words;
