@@ -5,11 +5,13 @@
 //! thread makes afterwards. A checkpoint has the rows that have changed, and every few minutes all.
 //! `journal/sleepers.md` has the reasons.
 
+mod packed_map;
 mod row;
 mod table;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -21,7 +23,8 @@ use convoy_detect::{Deferred, Shard};
 use convoy_history::Erasure;
 use serde::{Deserialize, Serialize};
 
-use self::row::PackedTrack;
+use self::packed_map::PairsWriter;
+use self::row::{pack_track, unpack_track};
 use self::table::{Extract, Table};
 use crate::codec::{decode_stored, encode};
 
@@ -78,15 +81,12 @@ fn latest_positions<'a>(
     settings: &Settings,
     rows: &'a [u8],
     received_ms: Millis,
-) -> BTreeMap<&'a [u8], Fix> {
-    let mut latest = BTreeMap::new();
-    for (vehicle, fix) in FixBatch::rows_of(rows) {
-        if let Some(fix) = rest::late_position(settings, fix, received_ms) {
-            let known = latest.entry(vehicle).or_insert(fix);
-            *known = std::cmp::max_by_key(*known, fix, rest::recency);
-        }
-    }
-    latest
+) -> Vec<(&'a [u8], Fix)> {
+    let position = |(vehicle, fix)| Some((vehicle, rest::late_position(settings, fix, received_ms)?));
+    let mut all: Vec<(&[u8], Fix)> = FixBatch::rows_of(rows).filter_map(position).collect();
+    all.sort_unstable_by_key(|(vehicle, fix)| (*vehicle, Reverse(rest::recency(fix))));
+    all.dedup_by_key(|it| it.0);
+    all
 }
 
 impl Sleepers {
@@ -130,7 +130,7 @@ impl Sleepers {
         }
         // Empty slices are published before the shards pass over them.
         let mut ahead = self.table.of_one(vehicle);
-        ahead.follow(vehicle, shard.track(vehicle.as_bytes()), &(shard.next()..slice));
+        ahead.follow(vehicle.as_bytes(), shard.track(vehicle.as_bytes()), &(shard.next()..slice));
         ahead.look_up(vehicle, slice)
     }
 
@@ -147,14 +147,18 @@ impl Sleepers {
     pub fn follow(&mut self, shard: &Shard, next: Slice) {
         self.seal(shard.next());
         let (slices, quiet) = (shard.next()..next, rest::quiet_slices(&self.settings));
-        let pausing = shard.pausing(slices.start - quiet..slices.end, quiet);
         // A whole fleet can pause at once, and its plain fixes would take twice the memory that the shard does.
-        let pausing = Vec::from_iter(pausing.map(|(id, track)| (id, PackedTrack::new(track))));
-        if !pausing.is_empty() {
+        let (mut pausing, mut packed) = (PairsWriter::default(), Vec::new());
+        let end_ms = self.settings.start_of(next);
+        for (id, track) in shard.pausing(slices.start - quiet..slices.end, quiet) {
+            packed.clear();
+            pack_track(&track[..track.partition_point(|fix| fix.time_ms < end_ms)], &mut packed);
+            pausing.push((id.as_bytes(), &packed));
+        }
+        let pausing = pausing.finish();
+        if pausing.iter().next().is_some() {
             self.table.defer(move |table| {
-                pausing
-                    .into_iter()
-                    .for_each(|(id, track)| table.follow(&id, track.unpack(), &slices));
+                pausing.iter().for_each(|(id, track)| table.follow(id, unpack_track(track), &slices));
             });
         }
     }
@@ -173,7 +177,7 @@ impl Sleepers {
         self.table.defer(move |table| {
             for (rows, received_ms) in batches {
                 for (vehicle, fix) in latest_positions(&settings, &rows, received_ms) {
-                    table.hear_late(&Vehicle::from_utf8_lossy(vehicle), fix, received_ms, next);
+                    table.hear_late(vehicle, fix, received_ms, next);
                 }
             }
         });
@@ -188,10 +192,10 @@ impl Sleepers {
         recalled.last_fixes.retain(|vehicle, fixes| are_last(shard, vehicle, fixes));
         self.table.defer(move |table| {
             for (vehicle, fixes) in recalled.last_fixes {
-                table.recall(&vehicle, fixes, next);
+                table.recall(vehicle.as_bytes(), fixes, next);
             }
             for (vehicle, (fix, received_ms)) in recalled.late {
-                table.hear_late(&vehicle, fix, received_ms, next);
+                table.hear_late(vehicle.as_bytes(), fix, received_ms, next);
             }
         });
     }
@@ -204,7 +208,7 @@ impl Sleepers {
 
     pub fn release(&mut self, range: HashRange, next: Slice) -> Part {
         self.saved_before = None;
-        let is_leaving = |vehicle: &Vehicle| range.has(vehicle_hash(vehicle.as_bytes()));
+        let is_leaving = |vehicle: &[u8]| range.has(vehicle_hash(vehicle));
         let extract = self.table.get_mut().release(is_leaving, next);
         Part { extract, unfilled_before_ms: self.unfilled_before_ms }
     }

@@ -1,9 +1,8 @@
 //! One vehicle's row in the table of sleepers, and its packed form.
 
 use convoy_core::{Fix, Millis, Point, Slice};
-use serde::{Deserialize, Serialize};
 
-use crate::codec::{decode, encode};
+use super::packed_map::{put_number, take_number};
 
 /// Triage may be behind, so an entry stays for this long after it has ceased to hold.
 pub const OUTLASTS_MS: Millis = 3_600_000;
@@ -82,76 +81,93 @@ impl Row {
     }
 }
 
-/// A row in about 40 bytes, after the slice in which it last changed.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct PackedRow(Box<[u8]>);
-
-/// Each number is a difference, which postcard writes short.
-#[derive(Serialize, Deserialize)]
-struct PackedEntry {
-    from_ms: Millis,
-    held_ms: Option<Millis>,
-    /// Time, latitude and longitude, less those of the fix before. The first time is less `from_ms`.
-    steps: Vec<[i64; 3]>,
+/// Zigzag folding makes a small number of either sign short.
+fn put_signed(number: i64, out: &mut Vec<u8>) {
+    put_number(((number << 1) ^ (number >> 63)) as u64, out);
 }
 
-impl From<&Entry> for PackedEntry {
-    fn from(Entry { fixes, until_ms, from_ms }: &Entry) -> Self {
-        let mut before = [*from_ms, 0, 0];
-        let step = |Fix { time_ms, point, .. }: &Fix| {
-            let now = [*time_ms, point.lat_e7.into(), point.lon_e7.into()];
-            let step = [0, 1, 2].map(|axis| now[axis] - before[axis]);
-            before = now;
-            step
+fn take_signed(bytes: &mut &[u8]) -> i64 {
+    let folded = take_number(bytes);
+    (folded >> 1) as i64 ^ -((folded & 1) as i64)
+}
+
+/// Writes the count of some fixes, and each one's time and place less those `before` it.
+fn put_fixes(fixes: &[Fix], before: &mut [i64; 3], out: &mut Vec<u8>) {
+    put_number(fixes.len() as u64, out);
+    for Fix { time_ms, point, .. } in fixes {
+        let now = [*time_ms, point.lat_e7.into(), point.lon_e7.into()];
+        (0..3).for_each(|axis| put_signed(now[axis] - before[axis], out));
+        *before = now;
+    }
+}
+
+fn take_fixes(bytes: &mut &[u8], now: &mut [i64; 3]) -> Vec<Fix> {
+    let count = take_number(bytes);
+    let fix = |_| {
+        now.iter_mut().for_each(|value| *value += take_signed(bytes));
+        Fix::new(now[0], Point { lat_e7: now[1] as i32, lon_e7: now[2] as i32 })
+    };
+    (0..count).map(fix).collect()
+}
+
+/// Writes the times and places of some fixes, in a few bytes each.
+pub fn pack_track(fixes: &[Fix], out: &mut Vec<u8>) {
+    put_fixes(fixes, &mut [0; 3], out);
+}
+
+pub fn unpack_track(mut packed: &[u8]) -> Vec<Fix> {
+    take_fixes(&mut packed, &mut [0; 3])
+}
+
+/// The slice in which a packed row last changed.
+pub fn changed_in(mut packed: &[u8]) -> Slice {
+    take_signed(&mut packed)
+}
+
+impl Row {
+    /// About 30 bytes for a rest of two fixes, and none for an empty row.
+    ///
+    /// They are the slice in which it has `changed`, and then each list's length and entries. An entry is its
+    /// fixes, its `from_ms` less the last one's time, and 0 or one more than how long it held.
+    pub fn pack(&self, changed: Slice) -> Vec<u8> {
+        if self.is_empty() {
+            return Vec::new();
+        }
+        let (mut out, mut before) = (Vec::with_capacity(256), [0; 3]);
+        put_signed(changed, &mut out);
+        for entries in [&self.rests, &self.late] {
+            put_number(entries.len() as u64, &mut out);
+            for Entry { fixes, until_ms, from_ms } in entries {
+                put_fixes(fixes, &mut before, &mut out);
+                put_signed(from_ms - before[0], &mut out);
+                let held_ms = until_ms.map(|it| u64::try_from(it - from_ms).expect("it is later"));
+                put_number(held_ms.map_or(0, |it| it + 1), &mut out);
+            }
+        }
+        out
+    }
+
+    pub fn unpack(mut packed: &[u8]) -> Self {
+        if packed.is_empty() {
+            return Self::default();
+        }
+        let (bytes, mut now) = (&mut packed, [0; 3]);
+        take_signed(bytes);
+        let mut list = || {
+            let count = take_number(bytes);
+            let entry = |_| {
+                let fixes = take_fixes(bytes, &mut now);
+                let from_ms = now[0] + take_signed(bytes);
+                let held_ms = take_number(bytes).checked_sub(1);
+                Entry { fixes, from_ms, until_ms: held_ms.map(|it| from_ms + it as Millis) }
+            };
+            (0..count).map(entry).collect()
         };
-        let steps = fixes.iter().map(step).collect();
-        Self { from_ms: *from_ms, held_ms: until_ms.map(|it| it - from_ms), steps }
-    }
-}
-
-impl From<PackedEntry> for Entry {
-    fn from(PackedEntry { from_ms, held_ms, steps }: PackedEntry) -> Self {
-        let mut now = [from_ms, 0, 0];
-        let fix = |step: [i64; 3]| {
-            now = [0, 1, 2].map(|axis| now[axis] + step[axis]);
-            Fix::new(now[0], Point { lat_e7: now[1] as i32, lon_e7: now[2] as i32 })
-        };
-        let fixes = steps.into_iter().map(fix).collect();
-        Self { fixes, from_ms, until_ms: held_ms.map(|it| from_ms + it) }
-    }
-}
-
-/// The times and places of some fixes, in a few bytes each.
-pub struct PackedTrack(Box<[u8]>);
-
-impl PackedTrack {
-    pub fn new(fixes: Vec<Fix>) -> Self {
-        let entry = Entry { fixes, until_ms: None, from_ms: 0 };
-        Self(encode(&PackedEntry::from(&entry)).into())
+        Self { rests: list(), late: list() }
     }
 
-    pub fn unpack(&self) -> Vec<Fix> {
-        Entry::from(decode::<PackedEntry>(&self.0)).fixes
-    }
-}
-
-impl PackedRow {
-    pub fn new(row: &Row, changed: Slice) -> Self {
-        let pack = |entries: &Vec<Entry>| Vec::from_iter(entries.iter().map(PackedEntry::from));
-        Self(encode(&(changed, [&row.rests, &row.late].map(pack))).into())
-    }
-
-    pub fn changed(&self) -> Slice {
-        decode(&self.0)
-    }
-
-    pub fn unpack(&self) -> Row {
-        let (_, lists): (Slice, [Vec<PackedEntry>; 2]) = decode(&self.0);
-        let [rests, late] = lists.map(|list| list.into_iter().map(Entry::from).collect());
-        Row { rests, late }
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.0.len()
+    /// How many fixes it has.
+    pub fn len(&self) -> usize {
+        self.rests.iter().chain(&self.late).map(|entry| entry.fixes.len()).sum()
     }
 }

@@ -1,75 +1,57 @@
 //! The table of sleepers itself. It knows nothing of the store of recent fixes, or of logs.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use convoy_core::{Fix, Millis, Settings, Slice, Vehicle, rest};
 use convoy_history::Erasure;
 use serde::{Deserialize, Serialize};
 
-use super::row::{self, Entry, OUTLASTS_MS, PackedRow, Row};
-
-/// A row's share of the map's nodes, which are about two thirds full, and the allocator's header.
-const ROW_BYTES: usize = size_of::<(Vehicle, PackedRow)>() * 3 / 2 + 16;
+use super::packed_map::{PackedMap, Pairs, PairsWriter};
+use super::row::{self, Entry, OUTLASTS_MS, Row, changed_in};
 
 #[derive(Clone)]
 pub struct Table {
     settings: Settings,
-    rows: BTreeMap<Vehicle, PackedRow>,
+    /// Each is a [`Row::pack`].
+    rows: PackedMap,
     /// Those whose vehicles' erased fixes may yet be offered to it.
     erasures: Vec<Erasure>,
-    bytes: usize,
 }
 
 /// Some rows, for a checkpoint or for another shard.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Extract {
-    rows: Vec<(Vehicle, PackedRow)>,
+    rows: Pairs,
     erasures: Vec<Erasure>,
-}
-
-fn bytes_of(vehicle: &Vehicle, row: &PackedRow) -> usize {
-    ROW_BYTES + row.bytes() + if vehicle.is_heap_allocated() { vehicle.len() } else { 0 }
 }
 
 impl Table {
     pub fn new(settings: Settings) -> Self {
-        Self { settings, rows: BTreeMap::new(), erasures: Vec::new(), bytes: 0 }
+        Self { settings, rows: PackedMap::default(), erasures: Vec::new() }
     }
 
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.rows.memory_bytes()
     }
 
     fn row(&self, vehicle: &str) -> Row {
-        self.rows.get(vehicle).map(PackedRow::unpack).unwrap_or_default()
+        Row::unpack(self.rows.get(vehicle.as_bytes()))
     }
 
-    fn remove(&mut self, vehicle: &Vehicle) {
-        self.bytes -= self.rows.remove(vehicle).map_or(0, |row| bytes_of(vehicle, &row));
-    }
-
-    fn put(&mut self, vehicle: Vehicle, row: PackedRow) {
-        self.remove(&vehicle);
-        self.bytes += bytes_of(&vehicle, &row);
-        self.rows.insert(vehicle, row);
-    }
-
-    fn edit(&mut self, vehicle: &Vehicle, slice: Slice, edit: impl FnOnce(&mut Row)) {
-        let before = self.row(vehicle);
-        let mut row = before.clone();
-        edit(&mut row);
-        if row.is_empty() {
-            self.remove(vehicle);
-        } else if row != before {
-            self.put(vehicle.clone(), PackedRow::new(&row, slice));
-        }
+    fn edit(&mut self, vehicle: &[u8], slice: Slice, edit: impl FnOnce(&mut Row)) {
+        self.rows.edit(vehicle, |packed| {
+            let mut row = Row::unpack(packed);
+            edit(&mut row);
+            let changed = if packed.is_empty() { slice } else { changed_in(packed) };
+            let edited = row.pack(changed);
+            (edited != packed).then(|| if changed == slice { edited } else { row.pack(slice) })
+        });
     }
 
     /// An erasure goes by when a fix was received, which may be before its time.
-    fn erased_before_ms(&self, vehicle: &Vehicle) -> Millis {
-        let its = self.erasures.iter().filter(|erasure| erasure.is_of(vehicle.as_bytes()));
+    fn erased_before_ms(&self, vehicle: &[u8]) -> Millis {
+        let its = self.erasures.iter().filter(|erasure| erasure.is_of(vehicle));
         its.map(|it| it.before_ms + self.settings.ahead_ms_max).max().unwrap_or(Millis::MIN)
     }
 
@@ -89,7 +71,7 @@ impl Table {
     /// A table with only this vehicle's row.
     pub fn of_one(&self, vehicle: &Vehicle) -> Self {
         let mut table = Self { erasures: self.erasures.clone(), ..Self::new(self.settings) };
-        table.put(vehicle.clone(), PackedRow::new(&self.row(vehicle), Slice::MIN));
+        table.rows.edit(vehicle.as_bytes(), |_| Some(self.rows.get(vehicle.as_bytes()).into()));
         table
     }
 
@@ -99,7 +81,7 @@ impl Table {
 
     /// Notes when a vehicle wakes and comes to rest in some slices. `track` has all its fixes from
     /// [`rest::remembered_from_ms`] of the first through the last.
-    pub fn follow(&mut self, vehicle: &Vehicle, mut track: Vec<Fix>, slices: &Range<Slice>) {
+    pub fn follow(&mut self, vehicle: &[u8], mut track: Vec<Fix>, slices: &Range<Slice>) {
         let (settings, erased_before_ms) = (self.settings, self.erased_before_ms(vehicle));
         track
             .retain(|fix| (erased_before_ms..settings.start_of(slices.end)).contains(&fix.time_ms));
@@ -126,7 +108,7 @@ impl Table {
     }
 
     /// Takes a vehicle's last fixes from history, unless it has a rest.
-    pub fn recall(&mut self, vehicle: &Vehicle, mut fixes: Vec<Fix>, slice: Slice) {
+    pub fn recall(&mut self, vehicle: &[u8], mut fixes: Vec<Fix>, slice: Slice) {
         let erased_before_ms = self.erased_before_ms(vehicle);
         fixes.retain(|fix| fix.time_ms >= erased_before_ms);
         let Some(from_ms) = fixes.last().map(|fix| fix.time_ms) else { return };
@@ -138,7 +120,7 @@ impl Table {
     }
 
     /// Takes a late position. They come in the order of the closes that they were received before.
-    pub fn hear_late(&mut self, vehicle: &Vehicle, fix: Fix, received_ms: Millis, slice: Slice) {
+    pub fn hear_late(&mut self, vehicle: &[u8], fix: Fix, received_ms: Millis, slice: Slice) {
         if fix.time_ms < self.erased_before_ms(vehicle) {
             return;
         }
@@ -158,8 +140,8 @@ impl Table {
 
     pub fn erase(&mut self, erasure: Erasure, slice: Slice) {
         let vehicles = match erasure.named() {
-            Some(vehicle) => vec![vehicle.clone()],
-            None => self.rows.keys().filter(|it| erasure.is_of(it.as_bytes())).cloned().collect(),
+            Some(vehicle) => vec![vehicle.as_bytes().to_vec()],
+            None => self.rows.iter().filter(|it| erasure.is_of(it.0)).map(|it| it.0.into()).collect(),
         };
         let before_ms = erasure.before_ms + self.settings.ahead_ms_max;
         for vehicle in &vehicles {
@@ -176,73 +158,75 @@ impl Table {
     /// Forgets what retention has passed, and what no slice that triage may yet take is given.
     pub fn expire(&mut self, next: Slice, keep_from_ms: Millis) {
         let over_before_ms = self.settings.start_of(next) - OUTLASTS_MS;
-        self.rows.retain(|_, packed| {
-            let before = packed.unpack();
-            let mut row = before.clone();
+        self.rows.edit_all(|(_, packed)| {
+            let mut row = Row::unpack(packed);
+            let before = row.len();
             row.forget(over_before_ms - rest::KEPT_MS, over_before_ms);
             row.retain_from(keep_from_ms);
-            if row != before {
-                *packed = PackedRow::new(&row, packed.changed());
-            }
-            !row.is_empty()
+            (row.len() < before).then(|| row.pack(changed_in(packed)))
         });
-        self.bytes = self.rows.iter().map(|(vehicle, row)| bytes_of(vehicle, row)).sum();
     }
 
     /// Forgets the vehicles that are awake, and then those that were heard longest ago, until the rest fit.
     /// Returns whether it has forgotten any that is asleep.
     pub fn shrink_to(&mut self, bytes_max: usize) -> bool {
-        if self.bytes <= bytes_max {
+        let mut excess = self.bytes().saturating_sub(bytes_max);
+        if excess == 0 {
             return false;
         }
-        let worth = |(vehicle, packed): (&Vehicle, &PackedRow)| {
-            let row = packed.unpack();
+        let worth = |(index, pair): (u32, (&[u8], &[u8]))| {
+            let row = Row::unpack(pair.1);
             let is_asleep = row.rests.last().is_none_or(|it| it.until_ms.is_none());
-            (is_asleep, row.heard_ms(), vehicle.clone())
+            let heard_ms = row.heard_ms().expect("a row has a fix");
+            (is_asleep, heard_ms, index, PackedMap::memory_bytes_of(pair) as u16)
         };
-        let mut all = Vec::from_iter(self.rows.iter().map(worth));
+        let mut all = Vec::from_iter((0..).zip(self.rows.iter()).map(worth));
         all.sort_unstable();
-        let mut has_lost_a_sleeper = false;
-        for (is_asleep, _, vehicle) in all {
-            if self.bytes <= bytes_max {
+        let (mut is_forgotten, mut has_lost_a_sleeper) = (vec![false; all.len()], false);
+        for (is_asleep, _, index, bytes) in all {
+            if excess == 0 {
                 break;
             }
-            self.remove(&vehicle);
+            excess = excess.saturating_sub(bytes.into());
+            is_forgotten[index as usize] = true;
             has_lost_a_sleeper |= is_asleep;
         }
+        let mut is_forgotten = is_forgotten.into_iter();
+        self.rows.edit_all(|_| (is_forgotten.next() == Some(true)).then(Vec::new));
         has_lost_a_sleeper
     }
 
     /// The rows that have changed in a slice or since.
     pub fn changed_since(&self, slice: Slice) -> Extract {
-        let changed = self.rows.iter().filter(|(_, row)| row.changed() >= slice);
-        let rows = changed.map(|(vehicle, row)| (vehicle.clone(), row.clone())).collect();
-        Extract { rows, erasures: self.erasures.clone() }
+        let mut rows = PairsWriter::default();
+        self.rows.iter().filter(|it| changed_in(it.1) >= slice).for_each(|pair| rows.push(pair));
+        Extract { rows: rows.finish(), erasures: self.erasures.clone() }
     }
 
     /// Takes an extract of this same table, which is later than all that it has.
     pub fn load(&mut self, Extract { rows, erasures }: Extract) {
-        rows.into_iter().for_each(|(vehicle, row)| self.put(vehicle, row));
+        rows.iter().for_each(|(vehicle, row)| self.rows.edit(vehicle, |_| Some(row.into())));
         self.erasures = erasures;
     }
 
     /// Gives up the rests of some vehicles. Their late positions stay, as their late fixes do.
-    pub fn release(&mut self, is_leaving: impl Fn(&Vehicle) -> bool, slice: Slice) -> Extract {
-        let mut rows = Vec::new();
-        for vehicle in Vec::from_iter(self.rows.keys().filter(|it| is_leaving(it)).cloned()) {
-            let mut leaving = Row::default();
-            self.edit(&vehicle, slice, |row| leaving.rests = std::mem::take(&mut row.rests));
-            rows.push((vehicle, PackedRow::new(&leaving, slice)));
-        }
-        Extract { rows, erasures: self.erasures.clone() }
+    pub fn release(&mut self, is_leaving: impl Fn(&[u8]) -> bool, slice: Slice) -> Extract {
+        let mut rows = PairsWriter::default();
+        self.rows.edit_all(|(vehicle, packed)| {
+            let mut row = is_leaving(vehicle).then(|| Row::unpack(packed))?;
+            let leaving = Row { rests: std::mem::take(&mut row.rests), late: Vec::new() };
+            rows.push((vehicle, &leaving.pack(slice)));
+            (!leaving.is_empty()).then(|| row.pack(slice))
+        });
+        Extract { rows: rows.finish(), erasures: self.erasures.clone() }
     }
 
     /// Takes what another shard has released.
     pub fn adopt(&mut self, Extract { rows, erasures }: Extract, slice: Slice) {
-        for (vehicle, packed) in rows {
-            let mut adopted = packed.unpack();
-            adopted.forget(self.erased_before_ms(&vehicle), Millis::MIN);
-            self.edit(&vehicle, slice, |row| row.rests = adopted.rests);
+        for (vehicle, packed) in rows.iter() {
+            let mut adopted = Row::unpack(packed);
+            adopted.forget(self.erased_before_ms(vehicle), Millis::MIN);
+            self.edit(vehicle, slice, |row| row.rests = adopted.rests);
         }
         self.erasures.extend(erasures);
     }

@@ -191,9 +191,54 @@ fn most_checkpoints_have_only_the_rows_that_have_changed() {
     let fleet = Vec::from_iter((0..1_000).map(|it| format!("truck-{it}")));
     bench.park(&Vec::from_iter(fleet.iter().map(|it| &it[..])));
     bench.restart(Millis::MIN);
-    assert!(bench.room.bytes.load(Relaxed) < 120 * fleet.len());
+    assert!(bench.room.bytes.load(Relaxed) < 60 * fleet.len());
     bench.park(&["another"]);
     bench.restart(Millis::MIN);
     assert!(bench.parts[0].len() < 50 * fleet.len() && bench.parts[1].len() < 60);
     assert_eq!([bench.rest("truck-7").len(), bench.rest("another").len()], [2, 2]);
+}
+
+/// `cargo test --release -p convoy-node --lib what_the_table_costs -- --ignored --nocapture`
+#[test]
+#[ignore = "a benchmark"]
+fn what_the_table_costs() {
+    const VEHICLES: usize = 500_000;
+    let mut bench = Bench::new(Settings::default());
+    let fleet = Vec::from_iter((0..VEHICLES).map(|it| format!("v{}", it * 7_919 % 10_000_019)));
+    let mut timed = |what: &str, work: &mut dyn FnMut(&mut Bench)| {
+        let cpu = || rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        let began = cpu();
+        work(&mut bench);
+        bench.sleepers.settler()();
+        let ns = std::time::Duration::try_from(cpu() - began).unwrap().as_nanos() as usize;
+        let bytes = bench.sleepers.table.bytes();
+        println!("{what:<24}{:>6} ns, and then {} bytes a vehicle", ns / VEHICLES, bytes / VEHICLES);
+    };
+    let batch_at = |time_ms| {
+        let mut batch = FixBatch::default();
+        fleet.iter().for_each(|id| batch.push(id.as_bytes(), &fix(time_ms)).unwrap());
+        batch
+    };
+    for _ in 0..2 {
+        timed("(storing)", &mut |bench| {
+            let sealed = bench.shard.sealed();
+            for ms in [0, 3_000, 6_000, 9_000] {
+                let batch = batch_at(bench.settings.start_of(sealed + 1) + ms);
+                bench.shard.ingest(&batch, bench.settings.close_of(sealed), |_, _, _| {});
+            }
+        });
+        timed("waking and pausing", &mut |bench| (0..5).for_each(|_| bench.advance(bench.shard.next() + 1)));
+    }
+    let (late, now_ms) = (batch_at(5), Settings::default().close_of(FIRST + 10));
+    timed("a late position", &mut |bench| {
+        bench.sleepers.hear_late(late.as_bytes().to_vec().into(), now_ms);
+        bench.sleepers.seal(bench.shard.next());
+    });
+    timed("a whole checkpoint", &mut |bench| {
+        let bounds = (bench.shard.next(), Millis::MIN);
+        bench.parts = vec![bench.sleepers.capture(bounds, true, bench.room.clone())().into()];
+    });
+    timed("a restore", &mut |bench| {
+        bench.sleepers = Sleepers::restore(bench.settings, &bench.parts, bench.shard.next()).unwrap();
+    });
 }
