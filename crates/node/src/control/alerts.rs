@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use convoy_core::{Event, Millis, Roster, Settings, Slice, SliceEvents, TripEvent};
+use convoy_core::{Event, Group, Millis, Roster, Settings, Slice, SliceEvents, TripEvent};
 use convoy_detect::Deferred;
 use convoy_history::{Kind, Span};
 use convoy_replica::{GroupId, Machine};
@@ -41,19 +41,24 @@ pub fn pack(chunks: &[Bytes]) -> Vec<u8> {
     if chunks.is_empty() { Vec::new() } else { encode(&chunks) }
 }
 
+fn chunks_of(payload: &[u8]) -> Vec<&[u8]> {
+    postcard::from_bytes(payload).expect("our own bytes decode")
+}
+
 impl Packed {
     pub fn unpack(&self) -> SliceEvents {
-        let chunks: Vec<Bytes> = decode(&self.chunks);
+        let chunks = chunks_of(&self.chunks);
         SliceEvents::merge(self.slice, chunks.iter().map(|chunk| decode(chunk)).collect())
     }
 
     /// They have a chunk to themselves, so no other is read past its first event.
     pub fn trip_events(&self) -> impl Iterator<Item = TripEvent> + use<> {
-        let has_trips = |chunk: &Bytes| {
+        let has_trips = |chunk: &&[u8]| {
             matches!(postcard::take_from_bytes::<(usize, _)>(chunk), Ok(((_, Event::Trip(_)), _)))
         };
-        let chunks = decode::<Vec<Bytes>>(&self.chunks).into_iter().filter(has_trips);
-        chunks.flat_map(|chunk| decode::<Vec<Event>>(&chunk)).filter_map(|event| match event {
+        let chunks = chunks_of(&self.chunks).into_iter().filter(has_trips);
+        let events = Vec::from_iter(chunks.flat_map(decode::<Vec<Event>>));
+        events.into_iter().filter_map(|event| match event {
             Event::Trip(event) => Some(event),
             _ => None,
         })
@@ -104,6 +109,58 @@ pub fn carry(mut roster: Roster, slices: &[Packed]) -> Roster {
         }
     }
     roster
+}
+
+/// The items of an encoded list, each with its bytes.
+fn items_of<T: DeserializeOwned>(list: &[u8]) -> impl Iterator<Item = (T, &[u8])> {
+    let (count, mut rest): (usize, _) = postcard::take_from_bytes(list).expect("it is a list");
+    (0..count).map(move |_| {
+        let (item, after) = postcard::take_from_bytes(rest).expect("our own bytes decode");
+        (item, rest.split_off(..rest.len() - after.len()).expect("it has been read"))
+    })
+}
+
+/// [`carry`] for an encoded roster. It decodes one group at a time, since all take six times the memory.
+fn carry_encoded(roster: &[u8], slices: &[Packed]) -> Bytes {
+    const COUNT_BYTES_MAX: usize = 10;
+    let mut events = Vec::new();
+    for chunk in slices.iter().flat_map(|packed| chunks_of(&packed.chunks)) {
+        events.extend(items_of(chunk).filter_map(|(event, bytes)| match event {
+            Event::Group(event) => Some((event.id, bytes)),
+            _ => None,
+        }));
+    }
+    // The sort is stable, so each group's events stay in order.
+    events.sort_by(|a, b| a.0.cmp(&b.0));
+    let mut stored = items_of::<(convoy_core::GroupId, Group)>(roster).peekable();
+    let (mut out, mut count, mut strays) = (vec![0; COUNT_BYTES_MAX], 0_usize, 0);
+    out.reserve(roster.len() + roster.len() / 8);
+    for own in events.chunk_by(|a, b| a.0 == b.0) {
+        let id = &own[0].0;
+        while let Some((_, unchanged)) = stored.next_if(|((other, _), _)| other < id) {
+            out.extend_from_slice(unchanged);
+            count += 1;
+        }
+        let known = stored.next_if(|((other, _), _)| other == id).map(|it| it.0);
+        let mut one = Roster::default();
+        one.groups.extend(known);
+        strays += own.iter().filter(|(_, event)| !one.follow(&decode(event))).count();
+        for group in one.groups {
+            out = postcard::to_extend(&group, out).expect("a group is plain data");
+            count += 1;
+        }
+    }
+    for (_, unchanged) in stored {
+        out.extend_from_slice(unchanged);
+        count += 1;
+    }
+    if strays > 0 {
+        tracing::error!(count = strays, "events do not follow from those before");
+    }
+    let count = encode(&count);
+    out[COUNT_BYTES_MAX - count.len()..COUNT_BYTES_MAX].copy_from_slice(&count);
+    out.shrink_to_fit();
+    Bytes::from(out).slice(COUNT_BYTES_MAX - count.len()..)
 }
 
 /// Where a slice's events are.
@@ -250,7 +307,7 @@ impl AlertLog {
     /// nothing after the `horizon`.
     pub fn file_away(&mut self, horizon: Slice) -> (Vec<(String, Vec<u8>)>, Vec<String>) {
         let Volume { mut roster, slices, .. } = self.open.clone();
-        roster.defer(move |roster| *roster = encode(&carry(decode(roster), &slices)).into());
+        roster.defer(move |roster| *roster = carry_encoded(roster, &slices));
         let next = Volume { after: self.published, roster, slices: Vec::new() };
         let Volume { after, roster, slices } = std::mem::replace(&mut self.open, next);
         self.filed.push_back(after);
@@ -330,6 +387,40 @@ mod tests {
         log.settle(100);
         log.publish(101, chunks());
         assert_eq!((log.published, log.settled, log.open.slices.len()), (101, 100, 2));
+    }
+
+    #[test]
+    fn an_encoded_roster_is_carried_as_a_decoded_one_is_whatever_the_events() {
+        use convoy_core::{Ending, GroupChange, GroupEvent, Kind, Point, Vehicle};
+        use rand::prelude::*;
+
+        let mut random = StdRng::seed_from_u64(1);
+        let mut event = |number: i64| {
+            let name = |number: i64| Vehicle::from(format!("v{number}"));
+            let id = convoy_core::GroupId { born: number % 7, vehicle: name(number) };
+            let [joined, left] = [(); 2].map(|()| vec![name(random.random_range(0..4))]);
+            let change = match random.random_range(0..6) {
+                0..2 => GroupChange::Started { vehicles: joined, from: Vec::new(), suspect: false },
+                2 => GroupChange::Ended(Ending::Silent),
+                3 => GroupChange::Changed { joined, left, was: Kind::Crowd },
+                _ => return None,
+            };
+            let place = Point { lat_e7: random.random_range(0..999), lon_e7: 1 };
+            Some(Event::Group(GroupEvent { id, kind: Kind::Convoy, size: 3, place, change }))
+        };
+        let mut roster = Roster::default();
+        for count in [0, 1, 5, 0, 1, 3] {
+            let mut slice = |slice| {
+                let chunk =
+                    |from| encode(&Vec::from_iter((from..from + 150).filter_map(&mut event)));
+                Packed { slice, chunks: pack(&[150, 0].map(chunk).map(Bytes::from)).into() }
+            };
+            let slices = Vec::from_iter((0..count).map(&mut slice));
+            let encoded = carry_encoded(&encode(&roster), &slices);
+            roster = carry(roster, &slices);
+            assert_eq!(encoded, encode(&roster));
+        }
+        assert!(roster.groups.len() > 127, "the count takes two bytes");
     }
 
     #[test]
