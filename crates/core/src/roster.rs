@@ -44,6 +44,7 @@ impl Roster {
                 let Some(group) = self.groups.get_mut(&event.id) else { return false };
                 (group.kind, group.place) = (event.kind, event.place);
                 group.vehicles.retain(|vehicle| left.binary_search(vehicle).is_err());
+                group.vehicles.reserve_exact(joined.len());
                 group.vehicles.extend_from_slice(joined);
                 group.vehicles.sort();
                 true

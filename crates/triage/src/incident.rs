@@ -178,6 +178,7 @@ pub fn is_end(event: &Event) -> bool {
 /// Takes `left` out of a sorted list of members, and puts `joined` in.
 pub fn change_members(members: &mut Vec<Vehicle>, joined: &[Vehicle], left: &[Vehicle]) {
     members.retain(|vehicle| left.binary_search(vehicle).is_err());
+    members.reserve_exact(joined.len());
     members.extend_from_slice(joined);
     members.sort();
 }

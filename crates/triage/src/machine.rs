@@ -292,7 +292,7 @@ impl Machine {
                 } else {
                     Stand::new(slice, *place)
                 };
-                stands.put(id.clone(), stand);
+                stands.put(id.clone(), Box::new(stand));
             }
         }
         self.state.begin_first_day(settings.end_of(slice));
@@ -491,12 +491,13 @@ impl State {
             }
             GroupChange::Changed { .. } => {
                 let Some(stand) = self.stands.edit(id) else {
-                    return self.stands.put(id.clone(), Stand::taken_over(round.slice, *place));
+                    let stand = Stand::taken_over(round.slice, *place);
+                    return self.stands.put(id.clone(), Box::new(stand));
                 };
                 return stand.change(round, id, change);
             }
         };
-        self.stands.put(id.clone(), stand);
+        self.stands.put(id.clone(), Box::new(stand));
     }
 
     /// Adds the open alerts to the round, and names the members of those that are looked at: first
@@ -565,7 +566,7 @@ impl State {
             if let Some(group) = id.group().filter(|_| !has_ended && !alert.is_open()) {
                 let known = self.stands.get(&group).cloned();
                 let stand = || Stand::settled(alert.life.raised.0, alert.life.place);
-                self.stands.put(group, known.unwrap_or_else(stand));
+                self.stands.put(group, known.unwrap_or_else(|| Box::new(stand())));
             }
             // What only a look has shown is not kept without an entry, or every row would change.
             if !has_ended && entry.is_some() {

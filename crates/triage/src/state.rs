@@ -74,6 +74,11 @@ impl<K: Clone + Ord, V: Clone + PartialEq> Table<K, V> {
     }
 
     fn load(&mut self, rows: Rows<K, V>) {
+        if self.rows.is_empty() {
+            // Built in one go, a map's nodes are full. Rows that are inserted in order leave them half empty.
+            self.rows = rows.into_iter().filter_map(|(key, row)| Some((key, row?))).collect();
+            return;
+        }
         for (key, row) in rows {
             match row {
                 Some(row) => self.rows.insert(key, row),
@@ -119,7 +124,8 @@ pub struct State {
     pub head: Head,
     /// The open alerts, and the lapsed ones whose groups live on.
     pub alerts: Table<IncidentId, Alert>,
-    pub stands: Table<GroupId, Stand>,
+    /// Boxed, since groups are born in the order of their IDs, which leaves a map's nodes half empty.
+    pub stands: Table<GroupId, Box<Stand>>,
     pub watches: Table<Vehicle, Watch>,
     /// The stop that each guarded vehicle has lately come back from.
     pub lapses: Table<Vehicle, Lapse>,
@@ -145,7 +151,7 @@ type OldSpan = [Option<Millis>; 2];
 pub struct Changes {
     head: Head,
     alerts: Rows<IncidentId, Alert>,
-    stands: Rows<GroupId, Stand>,
+    stands: Rows<GroupId, Box<Stand>>,
     watches: Rows<Vehicle, Watch>,
     /// Only release 0.6.0 saved any.
     first_guards: Rows<Vehicle, FirstGuard>,

@@ -13,7 +13,7 @@ use futures::future::{OptionFuture, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::ReadNode;
 use super::feed;
@@ -30,6 +30,9 @@ use crate::topology::CONTROL;
 const ROSTERS_KEPT: usize = 3;
 /// A kept roster further back than this is slower to carry forward than a stored one.
 const CARRY_SLICES_MAX: Slice = 18;
+/// A large fleet's roster takes hundreds of megabytes. So one is kept only if another was asked for within
+/// this time, and none is once nobody has asked for so long. Triage asks once, when it begins.
+const WANTED_FOR: Duration = Duration::from_secs(180);
 /// A fold that takes longer may be waiting for the object store.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(1);
 
@@ -46,6 +49,7 @@ struct Kept {
 pub struct RosterCache {
     /// The rosters last asked for, so that paging through one costs one fold.
     kept: Mutex<Vec<Kept>>,
+    asked: Mutex<Option<Instant>>,
     /// Those who ask for the same slice share a fold.
     folding: Mutex<BTreeMap<Slice, Weak<OnceCell<Kept>>>>,
     /// Folds of old slices take turns, to spare memory.
@@ -140,11 +144,27 @@ pub async fn at(node: &ReadNode, slice: Option<Slice>) -> Result<(Slice, Arc<Ros
     };
     let is_old = slice < latest - CARRY_SLICES_MAX;
     let found = shared.get_or_try_init(|| fold(node, slice, is_old, losses)).await?;
+    keep(node, found);
+    Ok((slice, found.roster.clone()))
+}
+
+fn keep(node: &ReadNode, found: &Kept) {
+    let cache = &node.rosters;
+    if cache.asked.lock().replace(Instant::now()).is_none() {
+        return node.spawn(forget_when_unwanted(node.shared()));
+    }
     let mut kept = cache.kept.lock();
-    kept.retain(|it| it.slice != slice);
+    kept.retain(|it| it.slice != found.slice);
     kept.insert(0, found.clone());
     kept.truncate(ROSTERS_KEPT);
-    Ok((slice, found.roster.clone()))
+}
+
+async fn forget_when_unwanted(node: Arc<ReadNode>) {
+    while node.rosters.asked.lock().take_if(|at| at.elapsed() >= WANTED_FOR).is_none() {
+        sleep(WANTED_FOR / 4).await;
+    }
+    let kept = std::mem::take(&mut *node.rosters.kept.lock());
+    node.env.background.run(move || drop(kept)).await;
 }
 
 async fn fold(node: &ReadNode, slice: Slice, is_old: bool, losses: Losses) -> Result<Kept> {
