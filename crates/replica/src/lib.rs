@@ -57,3 +57,4 @@ pub use host::Host;
 pub use replica::Replica;
 pub use sealed::is_damage;
 pub use store::Store;
+pub use turns::Turns;

@@ -79,6 +79,8 @@ pub struct Store {
     /// For fetching the blobs of snapshots, and for installing those.
     pub(crate) fetches: Turns,
     pub(crate) installs: Turns,
+    /// For checking files, which all copies begin at the same instant.
+    pub(crate) scrubs: Turns,
     pub(crate) growth: AtomicI64,
     lock: Mutex<Option<Box<dyn Any + Send + Sync>>>,
 }
@@ -129,6 +131,7 @@ impl Store {
             room: Room::default(),
             fetches: Turns::default(),
             installs: Turns::default(),
+            scrubs: Turns::default(),
             growth: AtomicI64::new(0),
             lock: Mutex::new(Some(lock)),
         })

@@ -14,7 +14,8 @@ const BYTES_MAX: u32 = 64 << 20;
 /// a slow link or a lost file.
 const TURN_MAX: Duration = Duration::from_secs(10);
 
-pub(crate) struct Turns(Semaphore);
+/// A queue for such work.
+pub struct Turns(Semaphore);
 
 impl Default for Turns {
     fn default() -> Self {

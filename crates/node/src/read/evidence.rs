@@ -10,14 +10,15 @@ use bytes::Bytes;
 use convoy_core::evidence::{Ask, Collector, Evidence, Recording};
 use convoy_core::{Millis, RangeSet, Settings, Vehicle, vehicle_hash};
 
-use convoy_formats::archive::{decode_block, split};
-use convoy_history::{Catalog, Filter, Kind};
+use convoy_formats::archive::decode_block;
+use convoy_history::{Catalog, Filter, Kind, Segment};
 use convoy_service::ServiceError;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::ReadNode;
-use super::export::{Query, fetch_blocks};
+use super::export::{Query, Source, fetch_blocks};
+use super::young::{Wanted, blocks_in};
 use crate::base::replicas::require_current;
 use crate::ingest::refused;
 use crate::rpc::{Call, Fault, Result, unavailable};
@@ -27,6 +28,8 @@ use crate::shard::{ShardCopy, State};
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Under a millisecond of work, after which fixes are applied again.
 const STEP_VEHICLES: usize = 2_048;
+/// About what a young file of a large fleet takes.
+const YOUNG_FILE_BYTES: u64 = 32 << 20;
 /// Once in so many slices, a vehicle is held against the erasures that a restore has repeated.
 const REPLAYED_EVERY: u64 = 32;
 
@@ -78,30 +81,58 @@ async fn add_sleepers(node: &ReadNode, copy: &ShardCopy, ask: &Ask, evidence: &m
     }
 }
 
-/// Adds what a question needs of some blocks. Returns whether they have a fix that was received
-/// since the close before its slice's, and when the first came that is not too early for the question.
-fn record(
-    (settings, ask, filter, ranges): &(Settings, Ask, Filter, RangeSet),
-    blocks: &[Bytes],
-    recording: &mut Recording,
-) -> Result<(bool, Option<Millis>)> {
-    let epoch = settings.close_of(ask.slice - 1)..settings.close_of(ask.slice);
-    let asked = BTreeSet::from_iter(ask.vehicles.iter().map(|it| it.as_bytes()));
-    let (mut has_saved, mut next_ms, from_ms) = (false, None, ask.received_ms(settings).start);
-    for block in blocks {
-        for (vehicle, rows) in decode_block(block).map_err(unavailable)?.iter() {
-            has_saved = has_saved || rows.iter().any(|it| epoch.contains(&it.1));
-            next_ms = rows.iter().map(|it| it.1).filter(|it| *it >= from_ms).chain(next_ms).min();
-            if (ask.needs_all() || asked.contains(vehicle)) && ranges.has(vehicle) {
-                let received_ms = filter.floor_ms(vehicle)..epoch.end;
-                let counts = |(fix, at_ms): &&(convoy_core::Fix, Millis)| {
-                    ask.times_ms.contains(&fix.time_ms) && received_ms.contains(at_ms)
-                };
-                recording.add(vehicle, rows.iter().filter(counts).copied());
+/// What a question needs of the archive's blocks, which it takes a file at a time.
+struct Extract {
+    settings: Settings,
+    ask: Ask,
+    filter: Filter,
+    ranges: RangeSet,
+    recording: Recording,
+    /// Whether they have a fix that was received since the close before its slice's.
+    has_saved: bool,
+    /// When the first came that is not too early for the question.
+    next_ms: Option<Millis>,
+}
+
+impl Extract {
+    async fn with(mut self, node: &ReadNode, blocks: Vec<Bytes>) -> Result<Self> {
+        node.env.background.run(move || self.record(&blocks).map(|()| self)).await
+    }
+
+    fn record(&mut self, blocks: &[Bytes]) -> Result<()> {
+        let Self { settings, ask, filter, ranges, recording, has_saved, next_ms } = self;
+        let epoch = settings.close_of(ask.slice - 1)..settings.close_of(ask.slice);
+        let asked = BTreeSet::from_iter(ask.vehicles.iter().map(|it| it.as_bytes()));
+        let from_ms = ask.received_ms(settings).start;
+        for block in blocks {
+            for (vehicle, rows) in decode_block(block).map_err(unavailable)?.iter() {
+                *has_saved = *has_saved || rows.iter().any(|it| epoch.contains(&it.1));
+                *next_ms =
+                    rows.iter().map(|it| it.1).filter(|it| *it >= from_ms).chain(*next_ms).min();
+                if (ask.needs_all() || asked.contains(vehicle)) && ranges.has(vehicle) {
+                    let received_ms = filter.floor_ms(vehicle)..epoch.end;
+                    let counts = |(fix, at_ms): &&(convoy_core::Fix, Millis)| {
+                        ask.times_ms.contains(&fix.time_ms) && received_ms.contains(at_ms)
+                    };
+                    recording.add(vehicle, rows.iter().filter(counts).copied());
+                }
             }
         }
+        Ok(())
     }
-    Ok((has_saved, next_ms))
+
+    async fn with_source(self, node: &ReadNode, query: &Query, source: Source) -> Result<Self> {
+        // A merged file is read in part, and may keep its reader waiting for the object store.
+        let is_merged = matches!(source, Source::History(Segment { index: Some(_), .. }));
+        let read = async {
+            match query.blocks(node, source).await {
+                // No copy has the file, and waiting for it would stop triage for good.
+                Err(Fault::Service(ServiceError::Rejected(_))) => Ok(self),
+                found => self.with(node, found?).await,
+            }
+        };
+        if is_merged { read.await } else { node.evidence_turns.take(YOUNG_FILE_BYTES, read).await }
+    }
 }
 
 /// When those that are asked for were erased.
@@ -148,32 +179,26 @@ impl ReadEvidence {
             .shards
             .peek_with_unfiled(&copy.machine, unfiled_ms, query.vehicles.as_deref(), look)
             .await;
-        let mut blocks = Vec::new();
-        for source in sources {
-            match read.blocks(node, source).await {
-                // No copy has the file, and waiting for it would stop triage for good.
-                Err(Fault::Service(ServiceError::Rejected(_))) => {}
-                found => blocks.extend(found?),
-            }
-        }
+        let mut blocks = unfiled.map_or(Ok(Vec::new()), |file| blocks_in(&file, Wanted::All))?;
+        // The donors come first, since their erasures hold for this shard's fixes too.
         for shard in premise.donors {
             let (more, erased) =
                 fetch_blocks(&node.shared(), Query { shard, ..query.clone() }).await?;
             blocks.extend(more);
             erasures.extend(erased);
         }
+        let filter = Filter { keep_from_ms: Millis::MIN, erasures };
+        let (ranges, (recording, has_saved, next_ms)) = (premise.ranges, Default::default());
+        let extract = Extract { settings, ask, filter, ranges, recording, has_saved, next_ms };
+        let mut extract = extract.with(node, blocks).await?;
+        for source in sources {
+            extract = extract.with_source(node, read, source).await?;
+        }
         let work = move || {
-            if let Some(file) = unfiled {
-                let places = split(&file).map_err(unavailable)?.into_iter();
-                blocks.extend(places.map(|(_, place)| file.slice(place)));
-            }
-            let question =
-                (settings, ask, Filter { keep_from_ms: Millis::MIN, erasures }, premise.ranges);
-            let mut recording = Recording::default();
-            let (has_saved, next_ms) = record(&question, &blocks, &mut recording)?;
+            let Extract { ask, recording, has_saved, next_ms, .. } = extract;
             let empty_through =
                 next_ms.map_or(empty_through, |it| empty_through.min(settings.closed_at(it)));
-            let of_tracks = Ask { sleepers: BTreeSet::new(), ..question.1.clone() };
+            let of_tracks = Ask { sleepers: BTreeSet::new(), ..ask };
             let mut evidence = recording.answer(&settings, &of_tracks);
             evidence.unreached.retain(|_| !has_saved);
             Ok(Evidence {

@@ -77,6 +77,8 @@ pub struct ReadNode {
     rosters: groups::RosterCache,
     search_room: nearby::Room,
     young_files: young::Known,
+    /// Triage asks all shards at once, and each may have to read whole files.
+    evidence_turns: convoy_replica::Turns,
 }
 
 crate::base::part!(ReadNode);
@@ -105,6 +107,7 @@ impl ReadNode {
             rosters: Default::default(),
             search_room: nearby::Room::within(base.config.memory_bytes_max),
             young_files: Default::default(),
+            evidence_turns: Default::default(),
         })
     }
 }

@@ -201,7 +201,7 @@ impl Files {
                 unread.rotate_left(first);
             }
             let Some(blob) = unread.pop() else { continue };
-            drop(self.read_or_repair(&blob).await);
+            drop(self.0.store.scrubs.take(blob.length, self.read_or_repair(&blob)).await);
             let rest = if unread.is_empty() { SCRUB_REST } else { Duration::ZERO };
             due = Instant::now() + rest + Duration::from_secs(blob.length / SCRUB_BYTES_PER_S);
         }

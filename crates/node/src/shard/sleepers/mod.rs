@@ -82,7 +82,8 @@ fn latest_positions<'a>(
     rows: &'a [u8],
     received_ms: Millis,
 ) -> Vec<(&'a [u8], Fix)> {
-    let position = |(vehicle, fix)| Some((vehicle, rest::late_position(settings, fix, received_ms)?));
+    let position =
+        |(vehicle, fix)| Some((vehicle, rest::late_position(settings, fix, received_ms)?));
     let mut all: Vec<(&[u8], Fix)> = FixBatch::rows_of(rows).filter_map(position).collect();
     all.sort_unstable_by_key(|(vehicle, fix)| (*vehicle, Reverse(rest::recency(fix))));
     all.dedup_by_key(|it| it.0);
@@ -158,7 +159,9 @@ impl Sleepers {
         let pausing = pausing.finish();
         if pausing.iter().next().is_some() {
             self.table.defer(move |table| {
-                pausing.iter().for_each(|(id, track)| table.follow(id, unpack_track(track), &slices));
+                pausing
+                    .iter()
+                    .for_each(|(id, track)| table.follow(id, unpack_track(track), &slices));
             });
         }
     }

@@ -141,7 +141,9 @@ impl Table {
     pub fn erase(&mut self, erasure: Erasure, slice: Slice) {
         let vehicles = match erasure.named() {
             Some(vehicle) => vec![vehicle.as_bytes().to_vec()],
-            None => self.rows.iter().filter(|it| erasure.is_of(it.0)).map(|it| it.0.into()).collect(),
+            None => {
+                self.rows.iter().filter(|it| erasure.is_of(it.0)).map(|it| it.0.into()).collect()
+            }
         };
         let before_ms = erasure.before_ms + self.settings.ahead_ms_max;
         for vehicle in &vehicles {

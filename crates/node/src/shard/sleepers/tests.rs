@@ -212,7 +212,11 @@ fn what_the_table_costs() {
         bench.sleepers.settler()();
         let ns = std::time::Duration::try_from(cpu() - began).unwrap().as_nanos() as usize;
         let bytes = bench.sleepers.table.bytes();
-        println!("{what:<24}{:>6} ns, and then {} bytes a vehicle", ns / VEHICLES, bytes / VEHICLES);
+        println!(
+            "{what:<24}{:>6} ns, and then {} bytes a vehicle",
+            ns / VEHICLES,
+            bytes / VEHICLES
+        );
     };
     let batch_at = |time_ms| {
         let mut batch = FixBatch::default();
@@ -227,7 +231,9 @@ fn what_the_table_costs() {
                 bench.shard.ingest(&batch, bench.settings.close_of(sealed), |_, _, _| {});
             }
         });
-        timed("waking and pausing", &mut |bench| (0..5).for_each(|_| bench.advance(bench.shard.next() + 1)));
+        timed("waking and pausing", &mut |bench| {
+            (0..5).for_each(|_| bench.advance(bench.shard.next() + 1))
+        });
     }
     let (late, now_ms) = (batch_at(5), Settings::default().close_of(FIRST + 10));
     timed("a late position", &mut |bench| {
@@ -239,6 +245,7 @@ fn what_the_table_costs() {
         bench.parts = vec![bench.sleepers.capture(bounds, true, bench.room.clone())().into()];
     });
     timed("a restore", &mut |bench| {
-        bench.sleepers = Sleepers::restore(bench.settings, &bench.parts, bench.shard.next()).unwrap();
+        bench.sleepers =
+            Sleepers::restore(bench.settings, &bench.parts, bench.shard.next()).unwrap();
     });
 }
