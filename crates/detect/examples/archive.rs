@@ -87,6 +87,10 @@ fn main() {
     let shard = filled_shard(&options);
     let fixes = shard.unfiled().count();
     println!("{} vehicles, {fixes} fixes", shard.vehicles());
+    let mut filed = shard.clone();
+    let before = filed.memory_bytes();
+    filed.take_unfiled();
+    println!("receipts: {:.2} bytes a fix", (before - filed.memory_bytes()) as f64 / fixes as f64);
     for _ in 0..ROUNDS {
         let unfiled = timed("copy, under the lock", fixes, || shard.unfiled());
         timed("gather", fixes, || unfiled.each_run(|id, rows| _ = black_box((id, rows))));

@@ -154,32 +154,34 @@ impl Shard {
 
     /// Notes some of a bucket's rows as saved. They are in the order of their slots.
     fn account(&mut self, number: usize, epoch: &Epoch, saved: &[Arrival], is_filed: bool) {
-        let (bucket, first) = (&self.inbox.buckets[number], (number * BUCKET_SLOTS) as Slot);
-        let mut latest_ms = Millis::MIN;
-        let [mut first_ms, mut last_ms] = self.merged_span_ms.unwrap_or([Millis::MAX, Millis::MIN]);
+        let (rule, floor_ms) = (self.rule, self.floor_ms);
+        let time_of = |stamp| floor_ms + Millis::from(rule.offset_ms(stamp));
+        let received_of = |after_close_ms: u16| epoch.closed_ms + Millis::from(after_close_ms);
+        if saved.is_empty() {
+            return;
+        }
+        let (mut latest, mut first, mut last) = (0, u16::MAX, 0);
         for arrival in saved {
-            // The pages have pushed the rows out of the cache.
-            let time_ms = self.floor_ms + Millis::from(self.rule.offset_ms(arrival.fix.stamp));
-            let fix =
-                bucket.complete(arrival.number as usize, Fix::new(time_ms, arrival.fix.point));
-            let received_ms = epoch.closed_ms + Millis::from(arrival.after_close_ms);
-            latest_ms = latest_ms.max(fix.time_ms);
-            if is_filed {
-                (first_ms, last_ms) = (first_ms.min(received_ms), last_ms.max(received_ms));
-                self.receipts.push(
-                    &self.fleet,
-                    first + Slot::from(arrival.place),
-                    &fix,
-                    received_ms,
-                );
-            }
+            latest = latest.max(arrival.fix.stamp);
+            (first, last) = (first.min(arrival.after_close_ms), last.max(arrival.after_close_ms));
         }
-        self.merged_span_ms = (first_ms <= last_ms).then_some([first_ms, last_ms]);
-        if !saved.is_empty() {
-            *self.arrived.entry(epoch.open).or_default() += saved.len();
-            let known_ms = self.arrivals.entry(epoch.open).or_insert(latest_ms);
-            *known_ms = latest_ms.max(*known_ms);
+        *self.arrived.entry(epoch.open).or_default() += saved.len();
+        let known_ms = self.arrivals.entry(epoch.open).or_insert(Millis::MIN);
+        *known_ms = time_of(latest).max(*known_ms);
+        if !is_filed {
+            return;
         }
+        let [first_ms, last_ms] = self.merged_span_ms.unwrap_or([Millis::MAX, Millis::MIN]);
+        self.merged_span_ms =
+            Some([first_ms.min(received_of(first)), last_ms.max(received_of(last))]);
+        let bucket = &self.inbox.buckets[number];
+        // The pages have pushed the rows out of the cache.
+        let row = |arrival: &Arrival| {
+            let fix = Fix::new(time_of(arrival.fix.stamp), arrival.fix.point);
+            let fix = bucket.complete(arrival.number as usize, fix);
+            (arrival.place.into(), (fix, received_of(arrival.after_close_ms)))
+        };
+        self.receipts.add(&self.fleet, number, saved.iter().map(row));
     }
 
     /// The saved fixes that wait for some slots, which are in order. They are by slot and time, each with its

@@ -10,12 +10,9 @@ use futures::future::OptionFuture;
 use super::archive::encode_timely;
 use super::{ShardMachine, ShardNode, State};
 
-/// For more vehicles than this, copying all is quicker than picking theirs out.
-const PICKED_VEHICLES_MAX: usize = 64;
-
 impl ShardNode {
     /// [`ShardMachine::peek`], and a file with that state's unfiled fixes, if some may have been
-    /// received in the window. It may have other fixes and other vehicles too.
+    /// received in the window. It may have other fixes too.
     pub async fn peek_with_unfiled<T>(
         &self,
         machine: &ShardMachine,
@@ -23,15 +20,15 @@ impl ShardNode {
         vehicles: Option<&[Vehicle]>,
         look: impl FnOnce(&State) -> T,
     ) -> (T, Option<Bytes>) {
-        let few = vehicles.filter(|ids| ids.len() <= PICKED_VEHICLES_MAX).map(<[_]>::to_vec);
+        let vehicles = vehicles.map(<[_]>::to_vec);
         let has_any = machine.peek(|state| state.archive.has_unfiled_in(window)).await;
-        let turn = (has_any && few.is_none()).then(|| self.unfiled_turn.lock());
+        let turn = (has_any && vehicles.is_none()).then(|| self.unfiled_turn.lock());
         let _turn = OptionFuture::from(turn).await;
         let state = machine.hold().await;
         let seen = look(&state);
         let span = state.archive.unfiled_span(Kind::Fixes).filter(|span| overlaps(*span, window));
         let Some(span) = span else { return (seen, None) };
-        let copy = move || match few {
+        let copy = move || match vehicles {
             Some(vehicles) => state.shard.unfiled_of(&vehicles),
             None => state.shard.unfiled(),
         };
