@@ -27,7 +27,7 @@ use super::tenants::{Dealing, needs_visits};
 use crate::limits::Lane;
 use crate::pieces::Evicted;
 
-/// Besides the cache, slow readers may hold as much again, or this many slices of any size, before history is refused.
+/// Besides the cache, slow readers may hold twice as much, or this many slices of any size, before history is refused.
 const HELD_SLICES_MIN: usize = 4;
 /// After this long, a reader has to ask the service again, which may have deleted the slice.
 const CACHE_AGE_MAX: Duration = Duration::from_secs(30);
@@ -461,6 +461,7 @@ fn with_lost_ends(events: Arc<SliceEvents>, lost: Roster, before: &mut Roster) -
 struct Cache {
     slices: LruCache<(Slice, Form), (Arc<Rendered>, Instant)>,
     bytes: usize,
+    /// For what slow readers hold. The cache itself takes half as much.
     bytes_max: usize,
     evicted: Evicted<Rendered>,
     /// Those of the first page that told of the latest restart or reset.
@@ -493,7 +494,7 @@ impl Cache {
 
     fn trim(&mut self) {
         while let Some((_, (oldest, made))) = self.slices.peek_lru() {
-            let too_big = self.bytes > self.bytes_max && self.slices.len() > 1;
+            let too_big = self.bytes > self.bytes_max / 2 && self.slices.len() > 1;
             if !too_big && made.elapsed() < CACHE_AGE_MAX {
                 break;
             }

@@ -20,6 +20,9 @@ use crate::control::retention::PERIOD_S_MIN;
 use crate::rpc::{Result, unavailable};
 
 const TAIL_SLICES: usize = 4;
+/// It keeps fewer slices if they have more events than this, as when all of a large fleet's groups begin.
+/// An event takes about 150 bytes.
+const TAIL_EVENTS: usize = 200_000;
 /// How long the tail is followed after the last reader has gone.
 const LINGER: Duration = Duration::from_secs(60);
 
@@ -62,7 +65,11 @@ impl Tail {
                 window.slices.clear();
             }
             window.slices.extend(slices);
-            left.extend(window.slices.drain(..window.slices.len().saturating_sub(TAIL_SLICES)));
+            let mut events: usize = window.slices.iter().map(|it| it.events.len()).sum();
+            while window.slices.len() > if events > TAIL_EVENTS { 1 } else { TAIL_SLICES } {
+                events -= window.slices[0].events.len();
+                left.extend(window.slices.pop_front());
+            }
             window.after = left.last().map_or(window.after, |old| old.slice);
             window.published = published.max(through);
             std::mem::replace(&mut window.through, through) != through
