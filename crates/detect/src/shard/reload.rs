@@ -1,6 +1,6 @@
 //! Giving a shard back the fixes that its snapshot leaves out.
 
-use convoy_core::{Fix, Millis};
+use convoy_core::{Fix, Millis, Slice};
 
 use super::Shard;
 use super::fleet::RUN;
@@ -30,15 +30,21 @@ impl Shard {
         let (rule, floor_ms) = (self.rule, self.floor_ms);
         let (settings, floor_slice) = (rule.settings, rule.settings.slice_of(floor_ms));
         let is_recent = |(fix, _): &&(Fix, Millis)| fix.time_ms >= floor_ms;
+        // Both times count from just before the floor, since a division of 32 bits is the quicker.
+        let closed = settings.closed_at(floor_ms - settings.ahead_ms_max);
+        let slices_in = |span_ms: Millis| {
+            u32::try_from(span_ms).expect("a reloaded fix is timely") / settings.slice_ms as u32
+        };
         let arrival = |place: usize, (fix, received_ms): &(Fix, Millis)| {
-            let slice = settings.slice_of(fix.time_ms);
-            let lead = slice - settings.closed_at(*received_ms) - 1;
             let in_range = fix.time_ms <= received_ms + settings.ahead_ms_max
                 && fix.time_ms - floor_ms < rule.span_ms();
             assert!(in_range, "a reloaded fix is too far ahead");
-            let lead = u32::try_from(lead).expect("it was not late");
+            let slice = slices_in(fix.time_ms - settings.start_of(floor_slice));
+            let open = closed + 1 + Slice::from(slices_in(received_ms - settings.close_of(closed)));
+            let lead =
+                u32::try_from(floor_slice + Slice::from(slice) - open).expect("it was not late");
             let stamp = rule.stamp((fix.time_ms - floor_ms) as u32, lead);
-            let slice = (slice - floor_slice).min(32) as u16;
+            let slice = slice.min(32) as u16;
             Arrival {
                 fix: Stamped { stamp, point: fix.point },
                 number: 0,
