@@ -11,6 +11,12 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our own types serialise")
 }
 
+/// For megabytes that are mostly runs of bytes. A buffer that grows as it is written takes up to twice as much.
+pub fn encode_large(value: &impl Serialize) -> Vec<u8> {
+    let size = postcard::experimental::serialized_size(value).expect("our own types serialise");
+    postcard::to_extend(value, Vec::with_capacity(size)).expect("our own types serialise")
+}
+
 /// Decodes what this release wrote and a checksum or TLS has guarded since.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
     postcard::from_bytes(bytes).expect("our own bytes decode")

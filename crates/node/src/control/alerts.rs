@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::codec::{decode, decode_stored, encode};
+use crate::codec::{decode, decode_stored, encode, encode_large};
 use crate::history::HistoryNode;
 use crate::history::logs::{Archivist, date_of, first_slice_from};
 use crate::rpc::{Result, unavailable};
@@ -321,8 +321,8 @@ impl AlertLog {
             );
         }
         let added = vec![
-            (events_file(after), encode(&(FILE_VERSION, slices))),
-            (roster_file(after), encode(&(FILE_VERSION, &*roster))),
+            (events_file(after), encode_large(&(FILE_VERSION, slices))),
+            (roster_file(after), encode_large(&(FILE_VERSION, &*roster))),
         ];
         (added, expired)
     }
