@@ -1,14 +1,17 @@
 #!/usr/bin/env python3
-"""Sends the full load to every node of a large cluster, and kills a machine and then the coordinator.
+"""Sends the full load to every node of a large cluster, kills a machine, and then fails the coordinator.
 
-    scripts/bench-large.py CONVOY [--nodes 1000] [--machines 30] [--verify]
+    scripts/bench-large.py CONVOY [--nodes 1000] [--machines 30] [--coordinator kill|pause|cut] [--verify]
+
+Each fault comes 50 ms before a close. A coordinator that is paused, or cut off with its whole machine, is
+back after half of --fault-s. For a cut, each machine gets a network namespace and TLS. That needs root.
 
 The machines are only names, unless --hosts lists real ones. Then run the script on each host, with the
 same --start and its own --host. The first host sends the load and reports. Nodes take further options,
 such as CONVOY_KEYS, from the environment.
 
-It exits with 0 if every alert came within 2 s of its close before the first death and within 10 s after it,
-and the checks of `convoy bench` passed. It needs Linux and 32 cores, and takes 8 minutes.
+It exits with 0 if every alert came within 2 s of its close, no fix that was sent a second before its close
+was late, and the checks of `convoy bench` passed. It needs Linux and 32 cores, and takes 8 minutes.
 """
 
 import argparse
@@ -26,6 +29,9 @@ from pathlib import Path
 from typing import Any
 
 WARM_UP_S = 30
+ALERT_MS_MAX = 2000
+# The clients' address, where machines have namespaces.
+CLIENTS = "10.0.0.1"
 
 
 def parse_options() -> argparse.Namespace:
@@ -38,54 +44,118 @@ def parse_options() -> argparse.Namespace:
     add("--machines", type=int, default=30)
     add("--vehicles", type=int, default=2_000_000)
     add("--batch", type=int, default=100, help="fixes in a request (%(default)s)")
-    add("--calm-s", type=int, default=300, help="before any death (%(default)s)")
-    add("--fault-s", type=int, default=40, help="after each death (%(default)s)")
+    add("--calm-s", type=int, default=300, help="before any fault (%(default)s)")
+    add("--fault-s", type=int, default=40, help="after each fault (%(default)s)")
+    add("--coordinator", choices=["kill", "pause", "cut"], default="kill")
     add("--verify", action="store_true", help="end with `convoy verify`")
     add("--hosts", type=lambda text: text.split(","), default=["127.0.0.1"])
     add("--host", default="127.0.0.1", help="which of --hosts this is")
     add("--start", type=int, help="when the load begins, in Unix seconds")
     add("--port", type=int, default=os.environ.get("PORT", "10000"), help="up to +2N")
     add("--keep", type=Path, help="keep the data and the logs in this folder")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.coordinator == "cut" and options.hosts != ["127.0.0.1"]:
+        parser.error("a cut needs all machines on this host")
+    return options
 
 
 def cpu_ms(pid: int) -> float:
     return 1000 * time.clock_gettime(~pid << 3 | 2)
 
 
+class Network:
+    """Machines on one bridge, each in a network namespace. The host's own network is left alone."""
+
+    def __init__(self, machines: int) -> None:
+        self.hosts = [f"10.0.{it // 250 + 1}.{it % 250 + 1}" for it in range(machines)]
+        # A namespace lasts as long as a process in it, and `cat` ends with this script.
+        self.holders = {
+            host: subprocess.Popen(
+                ["unshare", "--net", "sh", "-c", "echo; exec cat"],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+            )
+            for host in [CLIENTS, *self.hosts]
+        }
+        for holder in self.holders.values():
+            assert holder.stdout
+            if not holder.stdout.readline():
+                raise RuntimeError("no network namespace can be made")
+        self.ip(CLIENTS, "link add bridge type bridge")
+        self.raise_link(CLIENTS, "bridge")
+        for host in self.hosts:
+            peer = f"peer name eth0 netns {self.holders[host].pid}"
+            self.ip(CLIENTS, f"link add name to-{host} type veth {peer}")
+            self.plug(host)
+            self.raise_link(host, "eth0")
+
+    def enter(self, host: str) -> list[str]:
+        """The words that run a command there."""
+        return ["nsenter", "--net", f"--target={self.holders[host].pid}"]
+
+    def ip(self, host: str, words: str) -> None:
+        subprocess.run([*self.enter(host), "ip", *words.split()], check=True)
+
+    def raise_link(self, host: str, link: str) -> None:
+        self.ip(host, "link set dev lo up")
+        self.ip(host, f"address add {host}/16 dev {link}")
+        self.ip(host, f"link set dev {link} up")
+
+    def plug(self, host: str) -> None:
+        self.ip(CLIENTS, f"link set dev to-{host} master bridge up")
+
+    def unplug(self, host: str) -> None:
+        """Its link stays up, so packets are lost without a word."""
+        self.ip(CLIENTS, f"link set dev to-{host} nomaster")
+
+
 class Cluster:
     def __init__(self, options: argparse.Namespace, folder: Path) -> None:
         self.options, self.folder = options, folder
-        count, hosts = options.machines, options.hosts
+        count = options.machines
+        self.network = Network(count) if options.coordinator == "cut" else None
+        hosts = self.network.hosts if self.network else options.hosts
+        self.own_hosts = hosts if self.network else [options.host]
         cuts = [options.port + options.nodes * it // count for it in range(count + 1)]
         self.machines = [
             (hosts[it % len(hosts)], range(cuts[it], cuts[it + 1]))
             for it in range(count)
         ]
         self.urls = [f"{host}:{it}" for host, ports in self.machines for it in ports]
-        scheme = "https" if "CONVOY_KEYS" in os.environ else "http"
+        scheme = "https" if self.network or "CONVOY_KEYS" in os.environ else "http"
         self.urls = [f"{scheme}://{url}" for url in self.urls]
         self.pids: dict[str, int] = {}
 
-    def run(self, *words: str) -> str:
-        command = [self.options.convoy, *words]
+    def command(self, *words: str, host: str = CLIENTS) -> list[str]:
+        entry = self.network.enter(host) if self.network else []
+        return [*entry, self.options.convoy, *words]
+
+    def run(self, *words: str, host: str = CLIENTS) -> str:
+        command = self.command(*words, host=host)
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         if done.returncode:
             raise RuntimeError(f"`convoy {words[0]}` failed: {done.stderr[-300:]}")
         return done.stdout
 
     def start(self) -> None:
-        nodes = self.options.nodes
+        nodes, keys = self.options.nodes, self.folder / "keys"
+        if self.network:
+            self.run("keys", f"--out={keys}", *self.own_hosts)
+            os.environ["CONVOY_CA"] = str(keys / "ca.pem")
+            os.environ["CONVOY_TOKEN"] = (keys / "tokens/admin").read_text().strip()
         seeds = [f"{host}:{ports[0] + nodes}" for host, ports in self.machines[:3]]
         for number, (host, ports) in enumerate(self.machines):
-            if host != self.options.host:
+            if host not in self.own_hosts:
                 continue
             flags = (
                 f"--machine=machine-{number:02} --host={host} --nodes={len(ports)} "
                 f"--port={ports[0]} --peer-port={ports[0] + nodes} --seeds={','.join(seeds)} "
                 f"--founding-nodes={nodes} --cores=1 --memory=512MiB --wait=0"
             )
-            table = self.run("up", f"--data={self.folder}/m{number}", *flags.split())
+            if self.network:
+                flags += f" --keys={keys}/hosts/{host}"
+            data = f"--data={self.folder}/m{number}"
+            table = self.run("up", data, *flags.split(), host=host)
             for url, pid in re.findall(r"(http\S+)\D+(\d+)", table):
                 self.pids[url] = int(pid)
 
@@ -129,19 +199,27 @@ class Cluster:
         near = {it for team in teams if status["coordinator"] in team for it in team}
         others = set(leads) - {machines[it] for it in near}
         victim = max(sorted(others), key=leads.count)
-        self.kill_at_close(status, "machine", victim)
-
-    def kill_coordinator(self) -> None:
-        status = self.status()
-        self.kill_at_close(status, "address", status["coordinator"])
-
-    def kill_at_close(self, status: Any, key: str, value: str) -> None:
-        settings = status["charter"]["settings"]
-        early_ms = settings["lateness_ms"] - 50 - 1000 * time.time()
-        time.sleep(early_ms % settings["slice_ms"] / 1000)
+        sleep_until_close(status)
         for node in status["nodes"]:
-            if node[key] == value:
+            if node["machine"] == victim:
                 self.kill(node["url"])
+
+    def fail_coordinator(self) -> None:
+        status, away_s = self.status(), self.options.fault_s / 2
+        address = status["coordinator"]
+        url = next(it["url"] for it in status["nodes"] if it["address"] == address)
+        sleep_until_close(status)
+        if self.options.coordinator == "kill":
+            self.kill(url)
+        elif self.network:
+            host = address.rpartition(":")[0]
+            self.network.unplug(host)
+            time.sleep(away_s)
+            self.network.plug(host)
+        elif url in self.pids:
+            os.kill(self.pids[url], signal.SIGSTOP)
+            time.sleep(away_s)
+            os.kill(self.pids[url], signal.SIGCONT)
 
     def print_warnings(self) -> None:
         counts: collections.Counter[str] = collections.Counter()
@@ -156,14 +234,21 @@ def sleep_until(moment: float) -> None:
     time.sleep(max(0, moment - time.time()))
 
 
+def sleep_until_close(status: Any) -> None:
+    """Until 50 ms before the next."""
+    settings = status["charter"]["settings"]
+    early_ms = settings["lateness_ms"] - 50 - 1000 * time.time()
+    time.sleep(early_ms % settings["slice_ms"] / 1000)
+
+
 def judge(report: Any, calm_slices: int) -> bool:
     waits = [round(it["wait_ms"]) for it in report["alerts"]["slices"]]
     calm, after, ingest = waits[:calm_slices], waits[calm_slices:], report["ingest"]
-    print("alerts, ms:", *calm, "| after the first death:", *after)
+    print("alerts, ms:", *calm, "| after the first fault:", *after)
     print("fixes:", *(f"{it} {name}," for name, it in report["fixes"].items() if it))
     print("ack, ms:", *(f"{name} {it:.0f}" for name, it in ingest["ack_ms"].items()))
     print(f"timely but late: {ingest['late_with_time_to_spare']}")
-    return bool(max(calm) <= 2_000 and max(after) <= 10_000)
+    return max(waits) <= ALERT_MS_MAX and not ingest["late_with_time_to_spare"]
 
 
 def measure(cluster: Cluster) -> bool:
@@ -172,7 +257,7 @@ def measure(cluster: Cluster) -> bool:
     cluster.start()
     if is_first:
         while subprocess.call(
-            [options.convoy, "admin", "init", f"--url={cluster.urls[0]}"]
+            cluster.command("admin", "init", f"--url={cluster.urls[0]}")
         ):
             if time.time() > began + 120:
                 raise RuntimeError("the seeds do not answer")
@@ -187,7 +272,7 @@ def measure(cluster: Cluster) -> bool:
         f"--batch={options.batch} --in-flight=32768 --late-s-max=44 --start={start} "
         f"--warm-up-s={WARM_UP_S} --duration-s={duration_s}"
     ).split()
-    command = [options.convoy, "bench", f"--report={report}", *flags]
+    command = cluster.command("bench", f"--report={report}", *flags)
     with (
         (cluster.folder / "bench.log").open("w") as log,
         subprocess.Popen(
@@ -201,7 +286,7 @@ def measure(cluster: Cluster) -> bool:
             cluster.kill_machine()
             struck_ms = 1000 * time.time() - settings["lateness_ms"]
             sleep_until(death + options.fault_s)
-            cluster.kill_coordinator()
+            cluster.fail_coordinator()
             if not is_first:
                 print("interrupt this script once the first host has reported")
                 signal.pause()
