@@ -17,6 +17,8 @@ pub enum Due {
     /// The alerts of the first slice that is not published. They also wait for the rest of the slice
     /// before: its second judgement, its outcome and its lesson.
     NextAlerts,
+    /// The same alerts, but no other node's work. It fills the gaps in which a node waits for letters.
+    NextAlertsAlone,
     /// Nothing that cannot wait for the length of a slice.
     Upkeep,
 }
@@ -44,6 +46,7 @@ impl Calendar {
         match due {
             Due::LastAlerts => next_ms.min(self.now_ms) - self.slice_ms,
             Due::NextAlerts => next_ms,
+            Due::NextAlertsAlone => next_ms + 1,
             Due::Upkeep => self.now_ms + self.slice_ms,
         }
     }
@@ -162,6 +165,17 @@ mod tests {
         schedule.push(Due::NextAlerts, &at(1_000), "second");
         assert_eq!(started(&mut schedule, 4_999), [("first", Ahead)]);
         assert_eq!(started(&mut schedule, 5_000), [("second", Pressing)]);
+    }
+
+    #[test]
+    fn work_that_no_other_node_awaits_fills_the_gaps_between_stages() {
+        let mut schedule = Schedule::new(1);
+        schedule.push(Due::NextAlertsAlone, &at(10_100), "routes");
+        schedule.push(Due::NextAlertsAlone, &at(10_100), "more routes");
+        assert_eq!(started(&mut schedule, 10_100), [("routes", Pressing)]);
+        schedule.push(Due::NextAlerts, &at(10_150), "cluster");
+        schedule.finish(Pressing);
+        assert_eq!(started(&mut schedule, 10_200), [("cluster", Pressing)]);
     }
 
     #[test]

@@ -72,6 +72,10 @@ impl Service for Node {
         self.base.until_leading(CONTROL, is_wanted).await;
     }
 
+    async fn until_fresh_alerts_are_out(&self) {
+        self.base.until_fresh_alerts_are_out().await;
+    }
+
     fn members(&self) -> Vec<(String, String)> {
         let Ok(view) = self.base.view() else { return Vec::new() };
         let present = view.topology.nodes.values().filter(|it| it.standing != Standing::Replaced);

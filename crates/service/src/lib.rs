@@ -263,6 +263,10 @@ pub trait Service: Send + Sync + 'static {
         }
     }
 
+    /// Returns once a slice that has just closed is published, or is overdue. For long work that would
+    /// take the processors from its alerts.
+    async fn until_fresh_alerts_are_out(&self) {}
+
     /// The address and URL of each node, as far as this one knows without asking another.
     fn members(&self) -> Vec<(String, String)> {
         Vec::new()

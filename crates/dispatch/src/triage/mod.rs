@@ -90,6 +90,8 @@ pub async fn run(dispatch: &Arc<Dispatch>) {
 }
 
 async fn follow(dispatch: &Arc<Dispatch>, pulse: &Pulse) -> Result<std::convert::Infallible> {
+    // A large fleet's state takes a second to load, and has no use before the next slice is out.
+    dispatch.service.until_fresh_alerts_are_out().await;
     let (mut driver, mut machine) = Driver::load(dispatch).await?;
     loop {
         let before = dispatch.triage.done.send_replace(machine.slice());

@@ -35,8 +35,8 @@ pub enum Stage {
     Recall,
     /// An owner then decides those blocks.
     Resume,
-    /// A source replies with its route and pace events. It looks for them last, so that no other node
-    /// waits meanwhile.
+    /// A source replies with its route and pace events. No other node waits for them, so it looks for
+    /// them in the gaps between the stages above.
     Report,
     /// With annexes, an owner commits its events as it finds them, and replies with the latest slice
     /// that each annex then had whole. Without, they are in the replies to `Reduce` and `Resume`.
