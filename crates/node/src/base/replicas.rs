@@ -7,6 +7,7 @@ use convoy_replica::{GroupId, Replica};
 use futures::future::OptionFuture;
 
 use super::BaseNode;
+use crate::health::Pressure;
 use crate::rpc::{Fault, Result};
 use crate::topology::Standing;
 
@@ -37,13 +38,19 @@ impl BaseNode {
     }
 
     pub(crate) fn is_fit_to_lead(&self) -> bool {
+        self.can_go_on_leading() && self.pressure().is_none()
+    }
+
+    /// Whether its leads can wait for a good time to move. A node that is just over its memory would free
+    /// little by them, and its peers, which hold the same copies, are most likely near theirs.
+    pub(crate) fn can_go_on_leading(&self) -> bool {
         let standing =
             self.view().ok().and_then(|view| Some(view.topology.nodes.get(&self.id)?.standing));
         standing == Some(Standing::Active)
             && !self.leaving.load(Relaxed)
             && !self.clock_is_wrong()
             && !self.peers.is_slow()
-            && self.pressure().is_none()
+            && self.pressure().is_none_or(|it| it == Pressure::Memory)
     }
 
     /// Whether every copy that this node should hold has caught up. Until then, loading them keeps

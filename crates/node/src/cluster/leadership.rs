@@ -77,25 +77,26 @@ fn better_leader(
         return None;
     }
     let fit = node.is_fit_to_lead();
+    let may_wait = node.can_go_on_leading();
     // Every node must follow a coordinator, so in a large cluster any wanted holder will do.
     let has_crowd = group == CONTROL && !node.view().ok()?.is_small();
     if fit && has_crowd && placement.wanted.contains(&node.id) {
         return None;
     }
     // A peer that has just become slow still seems steady, since its word on that is slow too.
-    let is_doubtful = |at: &str| if fit { !node.is_up(at) } else { node.is_down(at) };
+    let is_doubtful = |at: &str| if may_wait { !node.is_up(at) } else { node.is_down(at) };
     let is_able = |id: &NodeId| {
         state.voters.get(id).is_some_and(|at| !is_doubtful(at) && node.detour(at).is_none())
             && replica.keeps_up(*id)
-            && node.peers.able_to_lead(*id).is_some_and(|is_steady| is_steady || !fit)
+            && node.peers.able_to_lead(*id).is_some_and(|is_steady| is_steady || !may_wait)
     };
     let heir =
         placement.wanted.iter().copied().take_while(|id| !fit || *id != node.id).find(is_able)?;
     node.stir();
     // An election waits for the disks, and a new leader must first read all its vehicles. A lead that
-    // is only misplaced can wait for a better time.
+    // is only misplaced, or on a node that is a little short of memory, can wait for a better time.
     let is_calm = node.disk_is_prompt() && !node.ingest.is_in_a_burst();
-    if fit && !(node.is_between_closes(group) && is_calm) {
+    if may_wait && !(node.is_between_closes(group) && is_calm) {
         return None;
     }
     Some(heir)

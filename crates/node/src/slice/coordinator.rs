@@ -42,6 +42,8 @@ use crate::topology::{CONTROL, Topology};
 
 const HISTORY_SLICES: usize = 60;
 const READVANCE_EVERY_FAILURES: u32 = 16;
+/// For a new coordinator, unless the last layout that it had a part in needed more.
+const FIRST_HEAD_START: Duration = Duration::from_secs(1);
 const REPEAT_PAUSE: Duration = Duration::from_millis(10);
 
 /// What status shows of the latest slices.
@@ -93,6 +95,7 @@ pub async fn run(node: Arc<SliceNode>) {
             continue;
         }
         tracing::info!(term = state.term, "coordinating");
+        let inherited = node.mailbox.latest_layout().map(|layout| layout.head_start());
         let mut coordinator = Coordinator {
             node: &node,
             control: &control,
@@ -103,7 +106,7 @@ pub async fn run(node: Arc<SliceNode>) {
             failures: 0,
             has_attempted: false,
             runs: node.meters.calls.load(std::sync::atomic::Ordering::Relaxed),
-            head_start: Duration::from_secs(1),
+            head_start: FIRST_HEAD_START.max(inherited.unwrap_or_default()),
             alerts_took: Duration::ZERO,
         };
         tokio::select! {
@@ -329,7 +332,7 @@ impl Coordinator<'_> {
     ) -> Result<(Run, Arc<Layout>)> {
         let layout =
             Arc::new(Layout::choose(findings, topology, &self.charter, slice, self.continuity()));
-        self.head_start = Duration::from_millis(300) + 2 * layout.early_work;
+        self.head_start = layout.head_start();
         self.runs += 1;
         let patience = self.node.patience(slice);
         let run = Run { slice, term: self.term, number: self.runs, hedger: None, patience };

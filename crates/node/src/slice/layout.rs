@@ -46,8 +46,7 @@ pub struct Layout {
     pub lives: Vec<u64>,
     /// By part. A part's owner clusters its cell, and later reduces a share of the candidates.
     pub owners: Vec<Address>,
-    /// About how long a core works before the close. Only the node that chose the layout needs it.
-    #[serde(skip)]
+    /// About how long a core works before the close.
     pub early_work: Duration,
 }
 
@@ -81,6 +80,11 @@ impl Layout {
             rule,
             plan,
         }
+    }
+
+    /// How long before a close the sources should start on their segments.
+    pub fn head_start(&self) -> Duration {
+        Duration::from_millis(300) + 2 * self.early_work
     }
 
     pub fn scope(&self, slice: Slice) -> Scope {

@@ -90,6 +90,10 @@ impl Mailbox {
         self.until(run, |desk| desk.outcomes.get(&stage).cloned()).await?
     }
 
+    pub fn latest_layout(&self) -> Option<Arc<Layout>> {
+        self.desks.lock().values().find_map(|desk| desk.layout.clone())
+    }
+
     /// The coordinator's latest attempt at a slice, if this node has a part in it.
     pub fn main_attempt(&self, slice: Slice) -> Option<(Run, Arc<Layout>)> {
         let desks = self.desks.lock();

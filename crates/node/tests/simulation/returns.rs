@@ -1,6 +1,7 @@
 //! Machines that leave and return at awkward times.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 
 use convoy_service::{ClusterStatus, Service};
 use tokio::time::sleep;
@@ -79,5 +80,28 @@ fn status_says_when_alerts_are_late() {
         cluster.servers.iter().for_each(|server| *server.job_delay.lock() = seconds(1.0));
         let status = cluster.until("alerts are late", |status| status.lag_slices > 6).await;
         assert!(status.problems.iter().any(|it| it.contains("alerts are late")), "{status:?}");
+    });
+}
+
+#[test]
+fn a_node_just_over_its_memory_hands_no_lead_to_one_that_has_just_returned() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found_with_a_small_node(seed, 2_400_000).await;
+        let small = &cluster.servers[2];
+        let leads = |status: &ClusterStatus| {
+            status.replicas.iter().filter(|set| set.leader.as_ref() == Some(&small.address)).count()
+        };
+        for server in 0..2 {
+            cluster.crash(server);
+            sleep(seconds(1.0)).await;
+            cluster.start(server).await;
+            sleep(seconds(2.0)).await;
+        }
+        let before = leads(&cluster.heal().await);
+        small.memory_bytes.store(2_400_001, Relaxed);
+        sleep(seconds(3.0)).await;
+        assert!(before > 0);
+        assert_eq!(leads(&cluster.heal().await), before);
+        cluster.until("it leads no log", |status| leads(status) == 0).await;
     });
 }
