@@ -311,7 +311,9 @@ impl Local {
         done(Stage::Reduce);
         if let Some((labels, segments)) = again {
             (&self.lanes, &mut drafts, segments, labels).into_par_iter().for_each(
-                |(lane, draft, segments, labels)| lane.shard.rejudge(draft, &segments, &labels),
+                |(lane, draft, segments, labels)| {
+                    lane.shard.rejudge(draft, &crate::Motions::of(&segments), &labels)
+                },
             );
         }
         let mut answers = exchange(assignments);

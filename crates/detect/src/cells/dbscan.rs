@@ -37,6 +37,7 @@ fn find(settings: &Settings, rows: &Rows, origins: usize) -> Pieces {
     let mut found = Pieces {
         pieces: vec![Piece::EMPTY; count],
         numbers: vec![Pieces::NONE; origins],
+        joined: Vec::new(),
         cores: vec![false; origins],
     };
     for (row, number) in cores.into_iter().zip(core_numbers) {

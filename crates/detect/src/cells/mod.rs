@@ -57,6 +57,9 @@ struct Pieces {
     pieces: Vec<stitch::Piece>,
     /// By origin, each segment's piece.
     numbers: Vec<u32>,
+    /// Each piece that has turned out to be part of an earlier one, in order, with that one. Few are, so
+    /// this spares a pass over `numbers`.
+    joined: Vec<[u32; 2]>,
     /// By origin, whether each segment is a core. Empty where clusters are plain components.
     cores: Vec<bool>,
 }
@@ -64,6 +67,13 @@ struct Pieces {
 impl Pieces {
     /// The number of a segment that is noise, or has been struck.
     const NONE: u32 = u32::MAX;
+
+    /// The number of the whole piece that a segment is in.
+    fn whole_of(&self, origin: usize) -> u32 {
+        let number = self.numbers[origin];
+        let found = self.joined.binary_search_by_key(&number, |[piece, _]| *piece);
+        found.map_or(number, |at| self.joined[at][1])
+    }
 
     /// Whether a segment's neighbours are all in its cluster or, as borders, could be.
     fn is_link(&self, origin: usize) -> bool {

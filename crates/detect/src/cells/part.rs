@@ -11,10 +11,17 @@ use super::stitch::{Boundary, Runs};
 use super::wire::{self, Parcel, Shared};
 use super::{Label, NO_LABEL, Pieces, Plan, amend, dbscan, is_chained, label_of, strips};
 
+/// So many labels stay in a core's own cache.
+const CACHED_LABELS: usize = 16_384;
+
 /// One part's clusters, waiting for the labels of those that cross its edges.
 pub struct Clustered {
     /// By origin, each segment's piece.
     numbers: Vec<u32>,
+    /// See [`Pieces::joined`].
+    joined: Vec<[u32; 2]>,
+    /// The origins that the part owns, in runs that each go from south to north.
+    lists: Vec<Range<u32>>,
     /// For each source, the origins that the part owns in each of its parcels.
     origins: Vec<Vec<Range<u32>>>,
     owned: usize,
@@ -70,7 +77,9 @@ pub(super) fn cluster_at(
     let (boundary, open) = summarise(&parcels, &found, &mut labels);
     let summary = postcard::to_stdvec(&boundary).expect("a summary has only numbers");
     let owned = parcels.iter().map(Parcel::owned).sum();
-    (Clustered { numbers: found.numbers, origins, owned, labels, open }, summary.into())
+    let lists = parcels.iter().flat_map(Parcel::owned_lists).collect();
+    let Pieces { numbers, joined, .. } = found;
+    (Clustered { numbers, joined, lists, origins, owned, labels, open }, summary.into())
 }
 
 /// The boundary summary, and the numbers of the pieces in it. Until the stitch, each such piece's
@@ -78,7 +87,7 @@ pub(super) fn cluster_at(
 fn summarise(parcels: &[Parcel], found: &Pieces, labels: &mut [Label]) -> (Boundary, Vec<u32>) {
     let mut open = Vec::new();
     let mut place_of = |origin: usize| {
-        let number = found.numbers[origin];
+        let number = found.whole_of(origin);
         if !found.is_link(origin) || found.pieces[number as usize].size == 0 {
             return None;
         }
@@ -108,6 +117,22 @@ fn summarise(parcels: &[Parcel], found: &Pieces, labels: &mut [Label]) -> (Bound
     (Boundary { pieces, exports, imports }, open)
 }
 
+/// Replaces the numbers of pieces in some lists by their labels.
+///
+/// Pieces are numbered from south to north too. So if all lists go north together, each label is fetched from
+/// memory once, and not once for each list.
+fn look_up(numbers: &mut [u32], lists: &[Range<u32>], labels: &[Label]) {
+    let steps = labels.len() / CACHED_LABELS + 1;
+    for step in 0..steps {
+        for list in lists {
+            let place = |step: usize| list.start as usize + list.len() * step / steps;
+            for number in &mut numbers[place(step)..place(step + 1)] {
+                *number = labels.get(*number as usize).copied().unwrap_or(NO_LABEL);
+            }
+        }
+    }
+}
+
 impl Clustered {
     /// How many segments this part owns.
     pub fn owned(&self) -> usize {
@@ -116,18 +141,20 @@ impl Clustered {
 
     /// Takes this part's reply from [`super::stitch()`], and makes one message for each source.
     pub fn labels(self, mut stitched: &[u8]) -> Vec<Bytes> {
-        let Self { numbers, origins, mut labels, open, .. } = self;
+        let Self { mut numbers, joined, lists, origins, mut labels, open, .. } = self;
         let mut open_labels = vec![NO_LABEL; open.len()];
         wire::read_labels(&mut stitched, &mut open_labels);
         for (&number, label) in open.iter().zip(open_labels) {
             labels[number as usize] = label;
         }
-        let label_of = |&number: &u32| labels.get(number as usize).copied().unwrap_or(NO_LABEL);
+        for [piece, whole] in joined {
+            labels[piece as usize] = labels[whole as usize];
+        }
+        look_up(&mut numbers, &lists, &labels);
         let reply = |parcels: Vec<Range<u32>>| {
             let mut bytes = Vec::new();
             for Range { start, end } in parcels {
-                let numbers = &numbers[start as usize..end as usize];
-                wire::write_labels(numbers, label_of, &mut bytes);
+                wire::write_labels(&numbers[start as usize..end as usize], |&it| it, &mut bytes);
             }
             bytes.into()
         };

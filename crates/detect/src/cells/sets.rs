@@ -53,6 +53,17 @@ impl Sets {
         a.min(b)
     }
 
+    /// Each member that is no root, in order, with its root.
+    pub fn into_followers(mut self) -> Vec<[u32; 2]> {
+        let mut followers = Vec::new();
+        for member in 0..self.parents.len() as u32 {
+            if self.parents[member as usize] != member {
+                followers.push([member, self.root(member)]);
+            }
+        }
+        followers
+    }
+
     /// Numbers the sets from 0, and gives their count and each member's number.
     pub fn number(mut self) -> (usize, Vec<u32>) {
         let mut count = 0;

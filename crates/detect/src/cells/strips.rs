@@ -189,15 +189,12 @@ impl Strips {
             joined.join(a, b);
         }
 
-        let (count, numbers) = joined.number();
-        let mut pieces = vec![Piece::EMPTY; count];
-        for (&number, piece) in numbers.iter().zip(self.pieces) {
-            pieces[number as usize].absorb(piece);
+        let joined = joined.into_followers();
+        for &[set, root] in &joined {
+            let piece = self.pieces[set as usize];
+            self.pieces[root as usize].absorb(piece);
         }
-        for set in &mut self.sets {
-            *set = numbers.get(*set as usize).copied().unwrap_or(Pieces::NONE);
-        }
-        Pieces { pieces, numbers: self.sets, cores: Vec::new() }
+        Pieces { pieces: self.pieces, numbers: self.sets, joined, cores: Vec::new() }
     }
 }
 

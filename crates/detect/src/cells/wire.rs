@@ -6,6 +6,7 @@
 //! of their strips, so that an owner unpacks only the strip that it works on. Everything is little-endian.
 
 use std::num::NonZeroU32;
+use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use convoy_core::Segment;
@@ -307,6 +308,12 @@ impl<'a> Parcel<'a> {
     /// The origin after the segments that the part owns, even if they are struck.
     pub fn owned_end(&self) -> u32 {
         self.first + self.lists[0].0 + self.lists[1].0
+    }
+
+    /// The origins of the calm segments, and of the lively ones.
+    pub fn owned_lists(&self) -> [Range<u32>; 2] {
+        let lively = self.first + self.lists[0].0;
+        [self.first..lively, lively..self.owned_end()]
     }
 
     pub fn end(&self) -> u32 {

@@ -39,8 +39,15 @@ pub fn request_digest(digest: u64, out: &mut Vec<u8>) {
     out.extend([digest; 2].into_iter().flat_map(u64::to_le_bytes));
 }
 
-/// For each digest and tag that is wanted, the first of those that it is tied to.
-pub struct Wanted(HashMap<u64, u64>);
+/// So about one digest in as many that are not wanted passes the filter.
+const FILTER_BITS_A_NAME: usize = 16;
+
+pub struct Wanted {
+    /// For each digest and tag that is wanted, the first of those that it is tied to.
+    roots: HashMap<u64, u64>,
+    /// A power of two of bits, set at the low bits of each.
+    filter: Vec<u64>,
+}
 
 impl Wanted {
     /// Reads the reducers' requests, joined end to end.
@@ -58,12 +65,23 @@ impl Wanted {
             sets.join(block as u32, group as u32);
         }
         roots.values_mut().for_each(|number| *number = names[sets.root(*number as u32) as usize]);
-        Self(roots)
+        let words = (names.len() * FILTER_BITS_A_NAME).div_ceil(64).next_power_of_two();
+        let mut filter = vec![0; words];
+        for name in names {
+            filter[(name / 64) as usize & (words - 1)] |= 1 << (name % 64);
+        }
+        Self { roots, filter }
+    }
+
+    /// Holds for all that it [has](Self::has), and for few others. It has no branch.
+    #[inline]
+    pub(crate) fn may_have(&self, digest: u64) -> bool {
+        self.filter[(digest / 64) as usize & (self.filter.len() - 1)] >> (digest % 64) & 1 == 1
     }
 
     #[inline]
     pub(crate) fn has(&self, digest: u64) -> bool {
-        self.0.contains_key(&digest)
+        self.may_have(digest) && self.roots.contains_key(&digest)
     }
 
     pub(crate) fn has_traces(&self, digest: u64) -> bool {
@@ -84,6 +102,6 @@ impl Wanted {
     /// Where a digest, a tag or the name of a cut goes.
     #[inline]
     pub(crate) fn reducer_of(&self, name: u64, reducers: usize) -> usize {
-        reducer_of(self.0.get(&name).copied().unwrap_or(name), reducers)
+        reducer_of(self.roots.get(&name).copied().unwrap_or(name), reducers)
     }
 }

@@ -71,6 +71,13 @@ pub struct Draft {
 }
 
 impl Draft {
+    /// Frees what only [`Shard::recall`] needs, unless a clone shares it.
+    pub fn end_rounds(&mut self) {
+        if let Some(reserve) = Arc::get_mut(&mut self.reserve) {
+            reserve.end_rounds();
+        }
+    }
+
     /// The outcome for the shard's log, given what each reducer returned for this shard.
     pub fn finish(self, orders: &[Bytes]) -> Bytes {
         let Self { slice, shards, judgements: Judgements { first, second }, places, reserve } =

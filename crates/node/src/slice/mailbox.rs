@@ -8,7 +8,7 @@ use bytes::Bytes;
 use convoy_core::Slice;
 use convoy_detect::cells::{Clustered, Routing};
 use convoy_detect::chain::Reducer;
-use convoy_detect::{Draft, Segments};
+use convoy_detect::{Draft, Motions};
 use convoy_replica::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -32,8 +32,8 @@ pub struct Desk {
     /// By shard.
     pub routings: BTreeMap<usize, Routing>,
     pub drafts: BTreeMap<usize, Draft>,
-    /// The segments of the slice that is judged again.
-    pub second_segments: BTreeMap<usize, (Segments, Routing)>,
+    /// What is kept of the segments of the slice that is judged again.
+    pub second_segments: BTreeMap<usize, (Motions, Routing)>,
     /// By part.
     pub clusters: BTreeMap<usize, Clustered>,
     pub reducers: BTreeMap<usize, Reducer>,
