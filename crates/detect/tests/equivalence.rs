@@ -199,16 +199,26 @@ fn revised_segments_equal_fresh_ones() {
     for_seeds(|rng, settings, epochs| {
         let (mut run, mut changes) = (Run::new(settings, 2), 0);
         let mut early: Vec<Segments> = run.local.shards().map(Shard::segments).collect();
+        let mut sent = early.clone();
         for (&epoch, rows) in epochs {
             run.catch_up(epoch - i64::from(rng.random_bool(0.2)), true);
             for rows in rows.chunks(rng.random_range(1..=rows.len())) {
                 run.ingest(epoch, rows);
-                for (shard, early) in run.local.shards().zip(&mut early) {
+                for ((shard, early), sent) in run.local.shards().zip(&mut early).zip(&mut sent) {
                     let (before, fresh) = (early.clone(), shard.segments());
                     let changed = shard.revise(early);
                     assert_eq!((early.keys(), early.segments()), (fresh.keys(), fresh.segments()));
                     assert!(changed || before.segments() == fresh.segments());
                     changes += usize::from(changed);
+
+                    let replaced = early.replaced_since(&sent.mark());
+                    for (key, segment) in sent.keys().iter().zip(sent.segments()) {
+                        let now = early.keys().binary_search(key).map(|at| &early.segments()[at]);
+                        assert!(now == Ok(segment) || replaced.binary_search(key).is_ok());
+                    }
+                    if early.slice() > sent.slice() {
+                        sent.clone_from(early);
+                    }
                 }
             }
         }

@@ -102,9 +102,15 @@ impl Case {
             return ((first, vec![Bytes::new(); plan.parts()]), routing);
         };
         let (rng, mut early) = (&mut StdRng::seed_from_u64(keys[0].into()), Vec::new());
+        let mut replaced = Vec::new();
         for (&segment, &key) in segments.iter().zip(keys) {
             let other = *self.segments.choose(rng).unwrap();
-            match rng.random_bool(wrong).then(|| rng.random_range(0..3)) {
+            let fault = rng.random_bool(wrong).then(|| rng.random_range(0..3));
+            // The list may also name a key twice, or one that was not sent or has not changed.
+            if fault == Some(0) || (fault.is_some() && key % 3 == 0) {
+                replaced.extend(std::iter::repeat_n(key, 1 + key as usize % 2));
+            }
+            match fault {
                 None => early.push((segment, key)),
                 Some(0) => early.push((other, key)),
                 Some(1) => early.extend([(segment, key), (other, key + 1)]),
@@ -114,7 +120,7 @@ impl Case {
         let early: (Vec<_>, Vec<_>) = early.into_iter().unzip();
         let (first, routing) = cells::scatter(plan, &early.0, &early.1);
         let (amendments, routing) =
-            cells::amend(plan, &routing, (&early.0, &early.1), (segments, keys));
+            cells::amend(plan, &routing, &early.1, &replaced, (segments, keys));
         ((first, amendments), routing)
     }
 

@@ -14,10 +14,17 @@ use super::{Plan, Routing, scatter};
 /// Segments, and their keys in ascending order.
 pub type Keyed<'a> = (&'a [Segment], &'a [u32]);
 
-/// Makes one amendment for each part, which turns the scatter of `sent` into one of `wanted`.
-/// `routing` is that scatter's, and the one returned is aligned with `wanted`.
-pub fn amend(plan: &Plan, routing: &Routing, sent: Keyed, wanted: Keyed) -> (Vec<Bytes>, Routing) {
-    let Difference { kept, stale, fresh } = Difference::between(sent, wanted);
+/// Makes one amendment for each part, which turns the scatter of the keys that were `sent` into one of `wanted`.
+/// `replaced` ascends, and has all those whose segment is now another. `routing` is that scatter's, and the
+/// one returned is aligned with `wanted`.
+pub fn amend(
+    plan: &Plan,
+    routing: &Routing,
+    sent: &[u32],
+    replaced: &[u32],
+    wanted: Keyed,
+) -> (Vec<Bytes>, Routing) {
+    let Difference { kept, stale, fresh } = Difference::between(sent, replaced, wanted.1);
     let (segments, keys): (Vec<_>, Vec<_>) =
         fresh.iter().map(|&at| (wanted.0[at], wanted.1[at])).unzip();
     let (parcels, late) = scatter(plan, &segments, &keys);
@@ -63,17 +70,20 @@ struct Difference {
 }
 
 impl Difference {
-    fn between(sent: Keyed, wanted: Keyed) -> Self {
-        fn rest<'a>(of: Keyed<'a>, at: usize) -> impl Iterator<Item = (&'a Segment, &'a u32)> {
-            of.0[at..].iter().zip(&of.1[at..])
-        }
+    fn between(sent: &[u32], mut replaced: &[u32], wanted: &[u32]) -> Self {
         let (mut found, mut old, mut new) = (Self::default(), 0, 0);
         loop {
-            let same = rest(sent, old).zip(rest(wanted, new)).take_while(|(a, b)| a == b).count();
+            let passed = replaced.iter().take_while(|&key| Some(key) < sent.get(old)).count();
+            replaced = &replaced[passed..];
+            let limit = replaced.first().copied().unwrap_or(u32::MAX);
+            let pairs = sent[old..].iter().zip(&wanted[new..]);
+            let same = pairs.take_while(|&(a, b)| a == b && *a < limit).count();
             found.kept.push((old..old + same, new));
             (old, new) = (old + same, new + same);
-            match (sent.1.get(old), wanted.1.get(new)) {
+            match (sent.get(old), wanted.get(new)) {
                 (None, None) => return found,
+                // The limit was a key that was never sent.
+                (Some(key), Some(other)) if key == other && *key > limit => {}
                 (Some(key), other) if other.is_none_or(|other| key <= other) => {
                     found.stale.push(old);
                     old += 1;

@@ -22,6 +22,15 @@ pub struct Segments {
     keys: Vec<u32>,
     /// How much of which list of touched slots these take in.
     seen: (Arc<()>, usize),
+    /// The keys whose segments have been replaced since these were made, and what stands for that list.
+    replaced: (Arc<()>, Vec<u32>),
+}
+
+/// Enough of some [`Segments`] to tell later which have changed, in a ninth of their memory.
+pub struct SegmentsMark {
+    pub keys: Vec<u32>,
+    /// How much of which list of replaced keys they had taken in.
+    replaced: (Arc<()>, usize),
 }
 
 impl Segments {
@@ -40,6 +49,22 @@ impl Segments {
         &self.keys
     }
 
+    pub fn mark(&self) -> SegmentsMark {
+        let (identity, replaced) = &self.replaced;
+        SegmentsMark { keys: self.keys.clone(), replaced: (identity.clone(), replaced.len()) }
+    }
+
+    /// In order: every key that had a segment then, and may have another now. Some may come twice.
+    pub fn replaced_since(&self, mark: &SegmentsMark) -> Vec<u32> {
+        if !Arc::ptr_eq(&self.replaced.0, &mark.replaced.0) {
+            return mark.keys.clone();
+        }
+        let mut keys = self.replaced.1[mark.replaced.1..].to_vec();
+        // Each revision has added an ascending run, which this sort merges.
+        keys.sort();
+        keys
+    }
+
     /// A copy with segments added and removed. `edits` are in key order, each with the index at which it belongs.
     fn spliced(&self, edits: &[(usize, u32, Option<Segment>)]) -> Self {
         let capacity = self.keys.len() + edits.len();
@@ -54,7 +79,13 @@ impl Segments {
         }
         keys.extend_from_slice(&self.keys[copied..]);
         segments.extend_from_slice(&self.segments[copied..]);
-        Self { slice: self.slice, segments, keys, seen: self.seen.clone() }
+        Self {
+            slice: self.slice,
+            segments,
+            keys,
+            seen: self.seen.clone(),
+            replaced: self.replaced.clone(),
+        }
     }
 }
 
@@ -205,7 +236,7 @@ impl Shard {
             }
         }
         let seen = (self.touched_identity.clone(), self.touched.len());
-        Segments { slice, segments, keys, seen }
+        Segments { slice, segments, keys, seen, replaced: Default::default() }
     }
 
     /// Makes earlier segments equal to what [`Self::segments`] would give now, by redoing only the
@@ -219,23 +250,29 @@ impl Shard {
         self.require_views();
         let slots = self.touched_since(*seen);
         earlier.seen.1 = self.touched.len();
-        let (mut edits, mut at, mut changed) = (Vec::new(), 0, false);
+        let (mut edits, mut at, replaced_before) = (Vec::new(), 0, earlier.replaced.1.len());
         let put_right = |slot, segment| {
             let key = self.key_of(slot);
             at += earlier.keys[at..].iter().take_while(|&&before| before < key).count();
             let had_one = earlier.keys.get(at) == Some(&key);
             match segment {
                 Some(segment) if had_one => {
-                    changed |= std::mem::replace(&mut earlier.segments[at], segment) != segment;
+                    if std::mem::replace(&mut earlier.segments[at], segment) != segment {
+                        earlier.replaced.1.push(key);
+                    }
                 }
                 None if !had_one => {}
-                segment => edits.push((at, key, segment)),
+                segment => {
+                    // A key may lose its segment in one revision, and get another in the next.
+                    earlier.replaced.1.push(key);
+                    edits.push((at, key, segment));
+                }
             }
         };
         dispatch!(self.level, simd => self.each_segment(simd, &slots, put_right));
         splice(&mut earlier.keys, &edits, |key, _| key);
         splice(&mut earlier.segments, &edits, |_, segment| segment);
-        changed || !edits.is_empty()
+        earlier.replaced.1.len() > replaced_before
     }
 
     /// Hands over the segment of each of some slots, in their order.
