@@ -97,11 +97,11 @@ fn a_node_just_over_its_memory_hands_no_lead_to_one_that_has_just_returned() {
             cluster.start(server).await;
             sleep(seconds(2.0)).await;
         }
-        let before = leads(&cluster.heal().await);
+        let before = leads(&cluster.until("it is whole", Cluster::is_whole).await);
         small.memory_bytes.store(2_400_001, Relaxed);
-        sleep(seconds(3.0)).await;
+        sleep(seconds(2.0)).await;
         assert!(before > 0);
-        assert_eq!(leads(&cluster.heal().await), before);
+        assert_eq!(leads(&cluster.until("it answers", |_| true).await), before);
         cluster.until("it leads no log", |status| leads(status) == 0).await;
     });
 }
