@@ -110,6 +110,8 @@ impl Case {
             if fault == Some(0) || (fault.is_some() && key % 3 == 0) {
                 replaced.extend(std::iter::repeat_n(key, 1 + key as usize % 2));
             }
+            // The one too many may have the next vehicle's key.
+            replaced.extend((fault == Some(1)).then_some(key + 1));
             match fault {
                 None => early.push((segment, key)),
                 Some(0) => early.push((other, key)),
@@ -176,7 +178,8 @@ fn any_plan_gives_the_references_clusters() {
 #[test]
 fn an_amended_scatter_gives_the_references_clusters() {
     seeds(1_000).into_par_iter().for_each(|seed| {
-        let (case, wrong) = (Case::new(seed), [0.0, 0.02, 0.3, 1.0][seed as usize % 4]);
+        let (mut case, wrong) = (Case::new(seed), [0.0, 0.02, 0.3, 1.0][seed as usize % 4]);
+        case.keys.sort_unstable();
         assert!(case.run_from(Some(wrong)).labels == case.expected(), "seed {seed}");
     });
 }

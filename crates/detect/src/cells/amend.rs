@@ -24,6 +24,7 @@ pub fn amend(
     replaced: &[u32],
     wanted: Keyed,
 ) -> (Vec<Bytes>, Routing) {
+    assert!(sent.is_sorted() && replaced.is_sorted() && wanted.1.is_sorted(), "keys ascend");
     let Difference { kept, stale, fresh } = Difference::between(sent, replaced, wanted.1);
     let (segments, keys): (Vec<_>, Vec<_>) =
         fresh.iter().map(|&at| (wanted.0[at], wanted.1[at])).unzip();
