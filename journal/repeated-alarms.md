@@ -27,8 +27,8 @@ Two identical presses within two minutes still count once, for the same reason.
 | A table of IDs at the gateway or on a shard | none | A timely row and its copy are stored on two shards, and a note beside the row is not atomic with it. |
 | **The 23 spare bits of the alarms' word** | none in size; a shift and an or for each row that is filed, and one flag in a batch | Chosen. Batches, log entries and checkpoints carry the word already. |
 
-No time was measured for that. One bit is the backlog's mark, which leaves 22. An ID is compared only with the same vehicle's of the last eight
-days at the same place, so a press is mistaken for a copy about once in four million such pairs. Comparisons of `Alarms` ignore these bits, which
+No time was measured for that. Two bits say whose time the row has, which leaves 21. An ID is compared only with the same vehicle's of the last eight
+days at the same place, so a press is mistaken for a copy about once in two million such pairs. Comparisons of `Alarms` ignore these bits, which
 kept every other reader as it was. There is no room left for a 42nd name.
 
 The time is not compared, because each copy of a row without one is dated by its arrival. Senders hash the time that they sent into the ID instead.
@@ -91,10 +91,35 @@ That hides a press only if the bytes and the anchor are the same, and no other b
 
 A request that retries only some rows under the same `Idempotency-Key` still gives them new IDs. It is the same input as a key that is used again for a new press, so it pages.
 
+## A press without a time
+
+That left [N672](bugs/N672-two-bridges-count-from-different-times.md): one bridge counted from the vehicle's time and the other from its clock. With one name this cannot be mended.
+The bridge that has an anchor does not know whether the other is away with the same anchor, or live without it.
+
+| option | why not, or why |
+|---|---|
+| Both names in the ID | With 11 bits each, one pair of presses in a thousand would be taken for copies. |
+| A second row for the second name | A sender may retry one without the other, and the alias would then hide its own press. |
+| The ledger pairs off the presses of different bridges, since each one's session began | It needs no anchors, and would mend every story. But the bridge, its session's age and the topic do not fit in 21 bits. Two bridges on different topics would hide each other's presses for days. |
+| Count from the latest time of any vehicle on the topic | Brokers keep no order between publishers, and one fast clock sets a live bridge and a late one apart. |
+| **The second name is the row's time, which it lacked** | Built. The bridge gives the second of its receipt, and counts the vehicle's burst in the milliseconds. The ledger takes the same count within 2 s for a copy. |
+| **Anchors outlast the bridge** | Built, as a log of 12 bytes a row that is never synced. A stale anchor only gives a name that nobody else does. |
+| **A clock that runs on gives anchors** | Built. A time that follows an earlier one in the session was first told in it, however wrong it is. |
+
+The second name can merge two presses only if they come within 3 s, through different bridges. The gateway keeps it only if it is within 4 s of the arrival, so a bridge's wrong clock misdates nothing by more.
+It also ends the doubles at the edge of a period: the script had one in its first run on the old build.
+
+The two minutes' limit on a resumed session went. It guarded against a run with another spool, but that run cannot have the same anchor, so it cannot have used the same name.
+
+**A wrong guess.** I let both kinds of anchor give the same names, so that a bridge which is behind, and takes a fast clock for right, would agree with a live one. A seeded test of one bridge that follows another then lost 4 of 19 presses.
+A fast clock had stopped, and its time lay after the new session's beginning. A name now says which kind of anchor it has.
+
+The log's cost was not measured. At 250,000 rows a second it is 3 MB/s, by arithmetic. An SOS with an unset clock keeps its time, so it has the anchors, and no second name.
+
 ## Tests
 
 `any_copies_that_a_sender_makes_*` in `triage/tests/corpus/alarms.rs` has 300 seeds over five kinds of clock. `each_press_has_one_delivery_id_*`
-in the MQTT bridge has 40 seeds of cuts, restarts, spooling and reused numbers. While the bridge drew its IDs at random, two of them shared their 22 bits in about one run of 1,500.
+in the MQTT bridge has 40 seeds of cuts, restarts, spooling and reused numbers. While the bridge drew its IDs at random, two of them shared their bits in about one run of 1,500.
 It now makes them from its clock, which the test simulates, and four runs gave the same IDs. `a_file_that_is_sent_again_*` runs `send`, a cluster and `verify`.
 
 ## A wrong guess

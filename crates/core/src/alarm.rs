@@ -57,17 +57,31 @@ const NO_ALARM: [&str; 6] = ["false", "no", "none", "null", "nan", "na"];
 
 /// A set of alarms, usually empty. As text, it is their names with `|` between.
 ///
-/// Those of a row also say how it was sent: its [`DeliveryId`], and whether it [is old](Self::is_old).
+/// Those of a row also say how it was sent: its [`DeliveryId`], and its [`Dating`].
 /// These lie in the bits above the names, so they cost a fix without alarms nothing, in memory or in
 /// any format. They are no part of the set, and no comparison sees them. A row without alarms may have
 /// a [poor accuracy](crate::Fix::accuracy_m) there, for the same reason.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Alarms(u64);
 
+/// What is known of the time on a row with alarms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dating {
+    /// It is the tracker's, whose clock may stand still.
+    Tracker,
+    /// It is the tracker's, and the row comes from a backlog. So that clock has run on.
+    Backlog,
+    /// The row had none, and got its arrival. That says nothing about whether it is a copy.
+    Arrival,
+    /// The row had none, and a bridge gave it a [`RelayTime`](crate::RelayTime).
+    Bridge,
+}
+
 const NAME_BITS: u64 = (1 << Alarms::BITS) - 1;
-const IS_OLD: u64 = 1 << Alarms::BITS;
-const DELIVERY_SHIFT: u32 = Alarms::BITS + 1;
-const ACCURACY_BITS: u64 = (u16::MAX as u64) << DELIVERY_SHIFT;
+const DATING_BITS: u64 = 0b11 << Alarms::BITS;
+const DELIVERY_SHIFT: u32 = Alarms::BITS + 2;
+const ACCURACY_SHIFT: u32 = Alarms::BITS + 1;
+const ACCURACY_BITS: u64 = (u16::MAX as u64) << ACCURACY_SHIFT;
 const _: () = assert!(DELIVERY_SHIFT + DeliveryId::BITS == u64::BITS);
 
 impl PartialEq for Alarms {
@@ -146,12 +160,12 @@ impl Alarms {
     /// No alarms, on a row with this accuracy.
     #[inline]
     pub(crate) fn of_accuracy(accuracy_m: u16) -> Self {
-        Self(u64::from(accuracy_m) << DELIVERY_SHIFT)
+        Self(u64::from(accuracy_m) << ACCURACY_SHIFT)
     }
 
     #[inline]
     pub(crate) fn accuracy_m(self) -> Option<u16> {
-        (self.is_empty() && self.0 != 0).then_some((self.0 >> DELIVERY_SHIFT) as u16)
+        (self.is_empty() && self.0 != 0).then_some((self.0 >> ACCURACY_SHIFT) as u16)
     }
 
     /// Gives them an ID, unless they have one: whoever is nearer to the tracker sees more of its copies.
@@ -162,13 +176,28 @@ impl Alarms {
         }
     }
 
-    /// Whether their row is known to come from a backlog, and not from a clock that stands still.
-    pub fn is_old(self) -> bool {
-        self.0 & IS_OLD != 0
+    pub fn dating(self) -> Dating {
+        let all = [Dating::Tracker, Dating::Backlog, Dating::Arrival, Dating::Bridge];
+        // Without alarms, those bits may hold an accuracy.
+        let bits = if self.is_empty() { 0 } else { self.0 & DATING_BITS };
+        all[(bits >> Self::BITS) as usize]
     }
 
+    pub fn dated_by(self, dating: Dating) -> Self {
+        match self.is_empty() {
+            true => self,
+            false => Self(self.0 & !DATING_BITS | (dating as u64) << Self::BITS),
+        }
+    }
+
+    /// Whether their row is known to come from a backlog, and not from a clock that stands still.
+    pub fn is_old(self) -> bool {
+        self.dating() == Dating::Backlog
+    }
+
+    /// Only a tracker's own time can be old.
     pub fn marked_old(self) -> Self {
-        if self.is_empty() { self } else { Self(self.0 | IS_OLD) }
+        if self.dating() == Dating::Tracker { self.dated_by(Dating::Backlog) } else { self }
     }
 
     #[inline]
@@ -241,6 +270,10 @@ mod tests {
         assert!(stored == Alarms::SOS && Alarms::SOS.contains(stored));
         assert_eq!((stored.to_string().as_str(), stored.each().count()), ("sos", 1));
         assert!(Alarms::NONE.delivered_as(first).marked_old().is_empty());
+        for dating in [Dating::Arrival, Dating::Bridge] {
+            let undated = sent.dated_by(dating).marked_old();
+            assert_eq!((undated.delivery(), undated.dating()), (Some(first), dating));
+        }
         assert_eq!(Alarms::from_bits(sent.bits() ^ Alarms::SOS.bits()), None);
     }
 }

@@ -23,9 +23,9 @@ pub mod time;
 mod trip_event;
 mod vicinity;
 
-pub use alarm::Alarms;
+pub use alarm::{Alarms, Dating};
 pub use batch::{BatchError, BatchSummary, FixBatch, ReceivedBatch};
-pub use delivery::DeliveryId;
+pub use delivery::{DeliveryId, RelayTime};
 pub use event::{
     Ending, Event, EventType, GroupChange, GroupEvent, GroupId, Kind, SliceEvents, Warning,
 };

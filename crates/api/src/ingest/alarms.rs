@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use convoy_core::{Alarms, Fix, FixBatch, Millis, Verdict};
+use convoy_core::{Alarms, Dating, Fix, FixBatch, Millis, RelayTime, Verdict};
 use convoy_formats::Stranded;
 use convoy_formats::body::Parsed;
 use convoy_formats::trackers::Report;
@@ -29,18 +29,37 @@ impl Arrival {
         Ok(Self { time_ms, is_ahead: time_ms > now_ms + service.charter()?.settings.ahead_ms_max })
     }
 
-    /// Keeps an alarm that was given this time from waiting with its position.
+    /// Marks an alarm that was given this time, and keeps it from waiting with its position.
     pub fn spare_alarm(self, report: Report) -> Report {
         match report {
             Report::Position { vehicle, fix }
-                if self.is_ahead && fix.time_ms == self.time_ms && !fix.alarms.is_empty() =>
+                if fix.time_ms == self.time_ms && !fix.alarms.is_empty() =>
             {
+                let fix = Fix { alarms: fix.alarms.dated_by(Dating::Arrival), ..fix };
+                if !self.is_ahead {
+                    return Report::Position { vehicle, fix };
+                }
                 let reason = "it has no time, and the cluster's clocks have gone back".into();
                 Report::Unplaced { vehicle: Some(vehicle), reason, fix: Ok(fix) }
             }
             report => report,
         }
     }
+
+    /// Gives a row that was sent without a time the one that is stored. That of a bridge stands if it is
+    /// fresh. A vehicle's presses in one request get a millisecond each, so that exports have them all.
+    fn date(self, sent: Fix, earlier_presses: Millis) -> Fix {
+        let is_fresh = (sent.time_ms - self.time_ms).abs() <= RelayTime::FRESH_MS;
+        if sent.alarms.dating() == Dating::Bridge && is_fresh {
+            return sent;
+        }
+        let alarms = sent.alarms.dated_by(Dating::Arrival);
+        Fix { time_ms: self.time_ms + earlier_presses, alarms, ..sent }
+    }
+}
+
+fn is_timeless(sent: &Fix) -> bool {
+    sent.time_ms == 0 || sent.alarms.dating() == Dating::Bridge
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -70,22 +89,22 @@ impl Rescue {
     ) -> Self {
         let (mut all, mut batch, mut asked) = (Vec::new(), FixBatch::default(), Vec::new());
         let stranded = stranded(parsed, verdicts);
-        let has_timeless = stranded.iter().any(|it| matches!(it.2, Ok(Fix { time_ms: 0, .. })));
+        let has_timeless = stranded.iter().any(|it| it.2.as_ref().is_ok_and(is_timeless));
         let arrival = if has_timeless { Arrival::now(service).await.ok() } else { None };
         let mut presses = HashMap::<_, Millis>::new();
-        // Under one time, a vehicle's presses would be taken for copies. So each comes a millisecond later.
-        let mut date = |vehicle, alarms: Alarms| {
-            let (arrival_ms, earlier) = (arrival?.time_ms, presses.entry(vehicle).or_default());
-            let time_ms = arrival_ms + *earlier;
-            *earlier += Millis::from(alarms.has_press());
-            Some(time_ms)
+        let mut date = |vehicle, sent: Fix| {
+            if !is_timeless(&sent) {
+                return Some(sent);
+            }
+            let earlier = presses.entry(vehicle).or_default();
+            let fix = arrival?.date(sent, *earlier);
+            *earlier += Millis::from(sent.alarms.has_press());
+            Some(fix)
         };
         for (row, vehicle, sent) in stranded {
             let (alarms, mut fate) = (sent.map_or_else(|it| it, |it| it.alarms), Fate::Lost);
             if let (Some(vehicle), Ok(sent)) = (vehicle, sent) {
-                let own_ms = (sent.time_ms != 0).then_some(sent.time_ms);
-                if let Some(time_ms) = own_ms.or_else(|| date(vehicle, alarms)) {
-                    let fix = Fix { time_ms, ..sent };
+                if let Some(fix) = date(vehicle, sent) {
                     batch.push_any(vehicle, &fix).expect("its vehicle has been checked");
                     asked.push(all.len());
                 }
@@ -165,6 +184,18 @@ mod tests {
     use convoy_core::Point;
 
     use super::*;
+
+    #[test]
+    fn a_bridges_time_stands_only_while_it_is_fresh() {
+        let arrival = Arrival { time_ms: 1_780_300_800_500, is_ahead: false };
+        let stored = |ahead_ms| {
+            let alarms = Alarms::SOS.dated_by(Dating::Bridge);
+            let fix = arrival.date(Fix::unplaced(Some(arrival.time_ms + ahead_ms), alarms), 0);
+            (fix.time_ms - arrival.time_ms, fix.alarms.dating())
+        };
+        assert_eq!(stored(-1_500), (-1_500, Dating::Bridge));
+        assert_eq!([-9 * 86_400_000, -5_000, 5_000].map(stored), [(0, Dating::Arrival); 3]);
+    }
 
     #[test]
     fn the_alarm_of_an_erased_fix_is_not_rescued_even_ahead_of_the_clock() {

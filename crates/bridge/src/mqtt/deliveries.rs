@@ -5,18 +5,19 @@
 //! acknowledgement. A `dup` that matches nothing is new too, since its first try may have been lost.
 //! Where it can be, the ID is the [one that other bridges give](super::sightings).
 //!
-//! The ID rides in the message's correlation data, which the bridge has no other use for, and so lasts
-//! in the spool.
+//! The ID, and the [time](super::bursts) of a press that has none, ride in the message's correlation
+//! data. The bridge has no other use for that, and it lasts in the spool.
 
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 
-use convoy_core::{Alarms, Fix};
+use convoy_core::{Dating, Fix, RelayTime};
 use convoy_formats::body::Parsed;
 use jiff::Timestamp;
 use rumqttc::v5::mqttbytes::v5::Publish;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::bursts::Bursts;
 use super::sightings::Sightings;
 use super::slots::SlotFile;
 use crate::BridgeOptions;
@@ -42,6 +43,7 @@ pub(crate) struct Deliveries {
     /// The numbers from earlier connections that this one has not brought again.
     awaited: HashSet<u16>,
     sightings: Sightings,
+    bursts: Bursts,
     clock: Clock,
     client_id: String,
     /// How many IDs it has made up.
@@ -51,12 +53,12 @@ pub(crate) struct Deliveries {
 impl Deliveries {
     /// Its files are named `stem`, with their own extensions.
     pub fn new(options: &BridgeOptions, stem: Option<PathBuf>, clock: Clock) -> Self {
-        let path = |extension| stem.as_ref().map(|it| it.with_extension(extension));
         Self {
             by_number: HashMap::new(),
-            file: SlotFile::new(path("deliveries")),
+            file: SlotFile::new(stem.as_ref().map(|it| it.with_extension("deliveries"))),
             awaited: HashSet::new(),
-            sightings: Sightings::new(&options.topics, path("sightings")),
+            sightings: Sightings::new(&options.topics, stem.as_deref()),
+            bursts: Bursts::default(),
             clock,
             client_id: options.broker.client_id.clone(),
             count: 0,
@@ -74,12 +76,15 @@ impl Deliveries {
             self.file.clear();
         }
         self.awaited = self.by_number.keys().copied().collect();
-        self.sightings.connect(is_resumed, (self.clock)().as_millisecond());
+        self.sightings.connect(is_resumed);
+        self.bursts.connect();
     }
 
     /// The broker has granted the filters.
     pub fn subscribe(&mut self) {
-        self.sightings.subscribe((self.clock)().as_millisecond());
+        let now_ms = (self.clock)().as_millisecond();
+        self.sightings.subscribe(now_ms);
+        self.bursts.subscribe(now_ms);
     }
 
     /// Takes each message as it comes from the broker, and gives one with alarms its [`source`].
@@ -91,9 +96,10 @@ impl Deliveries {
         if message.pkid != 0 && !message.dup {
             self.end_resending();
         }
-        let Some((vehicle, ..)) = parsed.to_send().find(|it| !it.1.alarms.is_empty()) else {
-            return;
-        };
+        let mut alarmed = parsed.to_send().filter(|it| !it.1.alarms.is_empty());
+        let Some((vehicle, fix, _)) = alarmed.next() else { return };
+        let is_timeless_press =
+            fix.time_ms == 0 && fix.alarms.has_press() && alarmed.next().is_none();
         let content = xxh3_64(&[&message.topic[..], b"\0", &message.payload].concat());
         // The broker sets this flag only on what it has kept from before the subscription.
         let source = if message.retain {
@@ -105,7 +111,11 @@ impl Deliveries {
             if message.pkid != 0 {
                 self.remember(Delivery { number: message.pkid, content, id });
             }
-            id.to_string().into()
+            let is_to_date = is_timeless_press && earlier.is_none() && self.sightings.are_shared();
+            match is_to_date.then(|| self.bursts.date(vehicle, now.as_millisecond())).flatten() {
+                Some(RelayTime(time_ms)) => format!("{id}@{time_ms}").into(),
+                None => id.to_string().into(),
+            }
         };
         message.properties.get_or_insert_default().correlation_data = Some(source.into());
     }
@@ -156,8 +166,20 @@ pub(crate) fn source(message: &Publish) -> Option<&[u8]> {
     message.properties.as_ref()?.correlation_data.as_deref()
 }
 
-/// The alarms of a row of a message that has been identified.
-pub(crate) fn alarms(source: &[u8], row: usize, fix: &Fix) -> Alarms {
-    let alarms = fix.alarms_sent_by(source, row as u64);
-    if source.starts_with(RETAINED) { alarms.marked_old() } else { alarms }
+/// A row of a message that has been identified, as the cluster is to get it.
+pub(crate) fn stamp(source: &[u8], row: u32, fix: Fix) -> Fix {
+    if fix.alarms.is_empty() {
+        return fix;
+    }
+    let sent_by = |source| fix.alarms_sent_by(source, row.into());
+    if source.starts_with(RETAINED) {
+        return Fix { alarms: sent_by(source).marked_old(), ..fix };
+    }
+    let dated = str::from_utf8(source).ok().and_then(|it| it.split_once('@'));
+    match dated.and_then(|(id, time_ms)| Some((id, time_ms.parse().ok()?))) {
+        Some((id, time_ms)) => {
+            Fix { time_ms, alarms: sent_by(id.as_bytes()).dated_by(Dating::Bridge), ..fix }
+        }
+        None => Fix { alarms: sent_by(source), ..fix },
+    }
 }

@@ -79,15 +79,14 @@ impl Intake {
         self.add(message, parsed, None)
     }
 
-    fn add(&mut self, message: &Publish, mut parsed: Parsed, segment: Option<Segment>) -> Serial {
+    fn add(&mut self, message: &Publish, parsed: Parsed, segment: Option<Segment>) -> Serial {
         self.count += 1;
-        if let Some(source) = deliveries::source(message) {
-            parsed.change_alarms(|row, _, fix| deliveries::alarms(source, row, fix));
-        }
         for line in Line::all_unread((&message.topic, &message.payload), &parsed) {
             self.recorder.add(&line);
         }
         for (vehicle, fix, index) in parsed.to_send() {
+            let fix =
+                deliveries::source(message).map_or(fix, |it| deliveries::stamp(it, index, fix));
             self.rows.push(vehicle, &fix, self.count << INDEX_BITS | u64::from(index));
         }
         let (topic, rows) = (message.topic[..].into(), parsed.to_send().count());

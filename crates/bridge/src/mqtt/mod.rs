@@ -3,7 +3,9 @@
 //! The broker's session is the bridge's queue. A message is acknowledged only when it is durable: each
 //! of its fixes is stored, or refused for good and recorded, or else it is synced in the spool.
 
+mod anchors;
 mod broker;
+mod bursts;
 mod claim;
 mod deliveries;
 mod intake;

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use bytes::BytesMut;
 use clap::Parser;
 use convoy_client::{ClientError, Event, Line};
-use convoy_core::DeliveryId;
+use convoy_core::{Dating, Fix, RelayTime};
 use convoy_service::stream::{Answer, BEAT, NodeState, Notice};
 use convoy_service::{Code, IngestAnswer, Refusal};
 use futures::FutureExt;
@@ -38,8 +38,8 @@ struct Cluster {
     /// When the wall clock was first read.
     began: Arc<OnceLock<Instant>>,
     saved: Arc<Mutex<BTreeSet<Vec<u8>>>>,
-    /// Of each alarm that it has been sent, whatever it answered.
-    deliveries: Arc<Mutex<BTreeSet<DeliveryId>>>,
+    /// Each alarm that it has been sent, whatever it answered.
+    deliveries: Arc<Mutex<Vec<Fix>>>,
 }
 
 impl Cluster {
@@ -49,8 +49,16 @@ impl Cluster {
             + self.began.get_or_init(Instant::now).elapsed()
     }
 
+    /// How many have neither the ID nor the bridge's time of an earlier one.
     fn pages(&self) -> usize {
-        self.deliveries.lock().unwrap().len()
+        let (mut ids, mut times_ms) = (BTreeSet::new(), BTreeSet::new());
+        let is_new = |fix: &&Fix| {
+            ids.insert(fix.alarms.delivery().expect("each alarm has an ID"))
+                && (fix.alarms.dating() != Dating::Bridge
+                    || (!RelayTime(fix.time_ms).alike().any(|it| times_ms.contains(&it))
+                        && times_ms.insert(fix.time_ms)))
+        };
+        self.deliveries.lock().unwrap().iter().filter(is_new).count()
     }
 }
 
@@ -72,7 +80,7 @@ impl Transport for Cluster {
                 let Ok(Some(rows)) = timeout(BEAT, line.frames.recv()).await else { continue };
                 let mut answer = IngestAnswer::default();
                 for (index, (vehicle, fix, _)) in rows.iter().enumerate() {
-                    deliveries.lock().unwrap().extend(fix.alarms.delivery());
+                    deliveries.lock().unwrap().extend((!fix.alarms.is_empty()).then_some(fix));
                     if vehicle.starts_with(b"stuck") && !urls.contains(&"sound") {
                         answer.refused.push(Refusal::new(index, Code::PutOff, String::new()));
                     } else {

@@ -400,13 +400,15 @@ fn the_alarm_of_a_request_that_cannot_be_read_is_kept_or_said_to_be_lost() {
 
 #[test]
 fn how_an_alarm_was_sent_survives_every_body_and_the_archive() {
-    use convoy_core::{Alarms, DeliveryId, Fix, FixBatch, Point};
+    use convoy_core::{Alarms, Dating, DeliveryId, Fix, FixBatch, Point};
     use convoy_formats::{archive, body};
-    let last = DeliveryId::from_number((1 << 22) - 1).unwrap();
+    let last = DeliveryId::from_number((1 << 21) - 1).unwrap();
     let sent = [
         Alarms::SOS.delivered_as(DeliveryId::new(b"topic", 7)),
         Alarms::parse(b"other,oilLeak").delivered_as(last).marked_old(),
         Alarms::SOS.marked_old(),
+        Alarms::SOS.dated_by(Dating::Arrival),
+        Alarms::SOS.delivered_as(last).dated_by(Dating::Bridge),
         Alarms::NONE,
     ];
     let (mut fixes, mut track) = (FixBatch::default(), Vec::new());
@@ -417,6 +419,7 @@ fn how_an_alarm_was_sent_survives_every_body_and_the_archive() {
         track.push((fix, time_ms));
     }
     fixes.push_any(b"a", &Fix::unplaced(None, sent[0])).unwrap();
+    fixes.push_any(b"a", &Fix::unplaced(Some(1_780_300_900_001), sent[4])).unwrap();
     let bits = |fix: Fix| fix.alarms.bits();
     let expected = Vec::from_iter(fixes.iter().map(|it| bits(it.1)));
     for format in body::BodyFormat::ALL {

@@ -3,11 +3,12 @@
 //! An alarm is known by its vehicle, its name and the time that its tracker gave, and a press by its
 //! place too. A clock that stands still gives a new alarm the bytes of an old one. So known bytes count
 //! again, unless they have a known delivery ID, come within two minutes of their first arrival, or
-//! come [from a backlog](Alarms::is_old). If the clock is not even set, only the ID makes a repeat.
+//! come [from a backlog](Alarms::is_old). If the clock is not even set, or the row had no time, only the
+//! ID makes a repeat, or the [`RelayTime`] that another bridge has given.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use convoy_core::{Alarms, Fix, Millis, Point, Settings, vehicle_hash};
+use convoy_core::{Alarms, Dating, Fix, Millis, Point, RelayTime, Settings, vehicle_hash};
 use serde::{Deserialize, Serialize};
 
 use super::AlarmRow;
@@ -36,7 +37,7 @@ pub struct Repeats {
     pub spans_ms: BTreeMap<Alarms, Vec<[Millis; 2]>>,
     /// When each first came.
     pub presses: BTreeMap<PressKey, Millis>,
-    /// Those without a usable time, and when each came. One may come again with its zone.
+    /// Those without a usable time, and when each came. One may come again with its zone, or from another bridge.
     pub undated: BTreeMap<PressKey, Millis>,
     /// When each state last came in a row that was no repeat.
     pub heard_ms: BTreeMap<Alarms, Millis>,
@@ -76,6 +77,10 @@ struct Sent {
 impl Sent {
     fn has_unset_clock(&self) -> bool {
         self.fix.has_unset_clock(self.received_ms)
+    }
+
+    fn had_no_time(&self) -> bool {
+        matches!(self.fix.alarms.dating(), Dating::Arrival | Dating::Bridge)
     }
 
     /// The time under which a log has it. An unset clock does not tell how far apart two reports are.
@@ -164,7 +169,15 @@ impl Repeats {
     fn counts(&mut self, settings: &Settings, sent: &Sent) -> bool {
         let Sent { alarm, fix, received_ms } = *sent;
         let key = |place| (fix.time_ms, alarm, place);
-        if sent.has_unset_clock() {
+        let is_relayed = fix.alarms.dating() == Dating::Bridge;
+        let is_known = |time_ms| self.undated.contains_key(&(time_ms, alarm, mark(&fix)));
+        if is_relayed && RelayTime(fix.time_ms).alike().any(is_known) {
+            return false;
+        }
+        if fix.alarms.dating() == Dating::Arrival {
+            return true;
+        }
+        if is_relayed || sent.has_unset_clock() {
             self.undated.insert(key(mark(&fix)), received_ms);
             return true;
         }
@@ -217,7 +230,7 @@ impl Repeats {
     fn add(&mut self, sent @ Sent { alarm, received_ms, .. }: Sent) {
         if !is_press(alarm) {
             self.heard_ms.insert(alarm, received_ms);
-        } else if sent.has_unset_clock() {
+        } else if sent.has_unset_clock() || sent.had_no_time() {
             // Its arrival may be the time of another press.
             return;
         }

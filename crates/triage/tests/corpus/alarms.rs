@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use convoy_core::{Alarms, DeliveryId, Fix, Point, Settings};
+use convoy_core::{Alarms, Dating, DeliveryId, Fix, Point, RelayTime, Settings};
 use convoy_triage::{Entry, Local, Machine, Plan, Rule};
 
 use crate::{START_MS, Watched};
@@ -93,6 +93,36 @@ fn each_press_of_an_unset_clock_counts() {
         assert_eq!(heard([(100, from(100)), (120, from(120)), (140, from(100))]), "A++.");
         let cut = |s| (s, Fix { time_ms, ..placed(s, "powerCut") });
         assert_eq!(heard((100..400).step_by(10).chain([2_000]).map(cut)), "A.A.");
+    }
+}
+
+/// How many alarms these rows raise in all.
+fn count(rows: impl IntoIterator<Item = (i64, Fix)>) -> u32 {
+    run(&mut truck(0, rows), 3_000, true).last().unwrap().assessment.alarms()
+}
+
+/// N671.
+#[test]
+fn presses_without_a_time_count_by_their_ids_though_they_arrive_in_one_millisecond() {
+    let press = Fix::unplaced(Some(fix_at(100).time_ms), Alarms::SOS.dated_by(Dating::Arrival));
+    assert_eq!(count([1, 2, 1].map(|number| (100, sent(press, number)))), 2);
+    assert_eq!(count([(100, press), (100, press), (101, unplaced(100, "sos"))]), 3);
+}
+
+/// N672. The bridges' IDs differ, as when one is new.
+#[test]
+fn a_press_without_a_time_counts_once_if_two_bridges_get_it_within_seconds() {
+    let relayed = |bridge: i64, s: i64, earlier: u32| {
+        let RelayTime(time_ms) = RelayTime::new(fix_at(s).time_ms + 999, earlier).unwrap();
+        let press = Fix::unplaced(Some(time_ms), Alarms::SOS.dated_by(Dating::Bridge));
+        (s + 1, sent(press, 1_000 * bridge + s + i64::from(earlier)))
+    };
+    for lag_s in 0..=2 {
+        let presses = [(100, 0), (100, 1), (103, 2), (107, 0)];
+        let both =
+            presses.map(|(s, earlier)| [relayed(1, s, earlier), relayed(2, s + lag_s, earlier)]);
+        assert_eq!(count(both.concat()), 4, "{lag_s} s apart");
+        assert_eq!(count(both.map(|it| it[0])), 4);
     }
 }
 

@@ -48,7 +48,7 @@ async fn serve(cluster: &Cluster, flags: &[&str], runs: &[Range<u64>], traffic: 
     }
 }
 
-/// How many delivery IDs two bridges give, which run at these seconds.
+/// How often two bridges page, which run at these seconds.
 async fn pages(runs: [&[Range<u64>]; 2], traffic: &[Published]) -> usize {
     let folder = tempfile::tempdir().unwrap();
     let spool = format!("--spool={}", folder.path().display());
@@ -81,6 +81,66 @@ async fn a_bridge_that_returns_gives_the_presses_of_its_absence_the_others_ids()
     let untimed = traffic(600, &[30, 70, 71, 300, 450].map(|s| (s, None)));
     for (traffic, presses) in [(timed, 1), (stuck, 4), (untimed, 5)] {
         assert_eq!(pages([ALWAYS, absent], &traffic).await, presses);
+    }
+}
+
+/// N672. The vehicle tells its last time at 15 s.
+#[tokio::test(start_paused = true)]
+async fn a_press_without_a_time_pages_once_though_a_bridge_has_started_since_its_vehicle_reported()
+{
+    let restarted: &[_] = &[0..20, 22..600];
+    let joined: &[_] = &[Range { start: 20, end: 600 }];
+    let away_at_the_press: &[_] = &[0..20, 22..30, 300..600];
+    for runs in [restarted, joined, away_at_the_press] {
+        for presses in [&[36][..], &[39, 40, 40, 45], &[200], &[200, 500]] {
+            let traffic = traffic(20, &Vec::from_iter(presses.iter().map(|s| (*s, None))));
+            assert_eq!(
+                pages([ALWAYS, runs], &traffic).await,
+                presses.len(),
+                "{runs:?} {presses:?}"
+            );
+        }
+    }
+}
+
+/// N672.
+#[tokio::test(start_paused = true)]
+async fn a_wrong_clock_that_runs_places_the_presses_of_a_bridges_absence() {
+    for wrong_s in [5, -3_600, 50_000] {
+        let told = |s: u64| {
+            row(Some(s), "").replace(
+                &(BEGAN_S + s as i64).to_string(),
+                &(BEGAN_S + s as i64 + wrong_s).to_string(),
+            )
+        };
+        let traffic = [
+            (5, told(5)),
+            (15, told(15)),
+            (31, row(None, "sos")),
+            (35, told(35)),
+            (38, row(None, "sos")),
+        ];
+        assert_eq!(pages([ALWAYS, &[0..30, 42..600]], &traffic).await, 2, "{wrong_s} s");
+    }
+}
+
+/// A lone bridge may lose its session or its spool at any moment, and no press may pass for an earlier one.
+#[tokio::test(start_paused = true)]
+async fn bridges_that_follow_each_other_page_for_every_press_without_a_time() {
+    for seed in 0..150_u64 {
+        let mut rolls = (0_u64..).map(|it| xxh3_64(format!("{seed} {it}").as_bytes()));
+        let mut roll = |sides: u64| rolls.next().unwrap() % sides;
+        let (ahead_s, stuck_s, change_s) =
+            ([0, 5, 40][roll(3) as usize], 10 + roll(80), 10 + roll(50));
+        let message = |s: u64| match roll(4) {
+            0 => Some((s, row(None, "sos"))),
+            1 => Some((s, row(Some(s.min(stuck_s) + ahead_s), ""))),
+            _ => None,
+        };
+        let traffic = Vec::from_iter((0..90).filter_map(message));
+        let presses = traffic.iter().filter(|it| it.1.contains("sos")).count();
+        let runs = [0..change_s, change_s..100];
+        assert_eq!(pages([&runs[..1], &runs[1..]], &traffic).await, presses, "seed {seed}");
     }
 }
 
