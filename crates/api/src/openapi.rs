@@ -84,6 +84,7 @@ pub fn route<S: Clone + Send + Sync + 'static>(
     }
     let mut document = json!(document);
     bound_tuples(&mut document);
+    name_orders(&mut document["components"]["schemas"]);
     let json = Bytes::from(document.to_string());
     get(async move || ([(header::CONTENT_TYPE, "application/json")], json))
 }
@@ -103,6 +104,22 @@ fn bound_tuples(value: &mut Value) {
         }
         Value::Array(items) => items.iter_mut().for_each(bound_tuples),
         _ => {}
+    }
+}
+
+/// Gives each order's fields a schema of their own. openapi-python-client leaves out the variants of a
+/// union that have an object inline.
+fn name_orders(schemas: &mut Value) {
+    let variants = schemas["Order"]["oneOf"].as_array_mut().expect("an order is one of several");
+    let orders = variants.iter_mut().filter_map(|it| it.get_mut("properties")?.as_object_mut());
+    let mut named = Vec::new();
+    for (order, fields) in orders.flatten() {
+        let name = format!("Order_{order}");
+        let reference = json!({ "$ref": format!("#/components/schemas/{name}") });
+        named.push((name, std::mem::replace(fields, reference)));
+    }
+    for (name, fields) in named {
+        schemas[name] = fields;
     }
 }
 

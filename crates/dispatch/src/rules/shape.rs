@@ -27,9 +27,19 @@ pub enum GeoJson {
     },
     /// Its properties are ignored.
     Feature {
-        #[schema(no_recursion)]
+        #[schema(value_type = Geometry)]
         geometry: Box<GeoJson>,
     },
+}
+
+/// Positions are `[lon, lat]`.
+// For the OpenAPI file, where generators of clients cannot resolve a schema that refers to itself.
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "type")]
+#[expect(dead_code, reason = "it is only a schema")]
+enum Geometry {
+    Polygon { coordinates: Vec<Vec<Vec<f64>>> },
+    MultiPolygon { coordinates: Vec<Vec<Vec<Vec<f64>>>> },
 }
 
 /// [`GeoJson`] is read through this, since serde would take a list for a tagged enum.
