@@ -76,9 +76,22 @@ let another token's `general` wait 0.4 s. The turn now ranks first.
 **What is left.**
 
 - A token's own flood delays its own next SOS. A tenant's tokens count as one, as they do for rates, and so do all senders in a cluster without tokens. A queue for each alert's first press would spare it stuck buttons, but lets the second press overtake the first.
-- An SOS that is released by a mute's end, or by finding its place, goes by the last cursor, and so waits in a flood.
-- States and ends are not parted by token.
+- Ends, and alerts of states alone, are not parted by token.
 - Choosing a message walks all that are owed, so a full outbox costs time for each. That was not measured.
+
+## What comes to light later
+
+An SOS can become due after its press: its mute ends, it gets a place in a filter's zone, or a state joins it that no mute names. Those entries went by the last cursor,
+and so waited for any token's flood ([N854](bugs/N854-released-sos-waits-in-a-flood.md)). A change is due only if no earlier entry has told of as many alarms, which needs the memory.
+
+| option (only the last was built) | why not, or why |
+|---|---|
+| The ledger marks the first entry after a mute, which any cursor may then judge | It does nothing for a place or a tag, which only an endpoint's filter knows to matter. |
+| Remember the highest count that was told | An alert's presses may be in two queues. A later count would then hide an earlier one from an endpoint that is behind, and not from its twin. |
+| **A change takes the queue of its alert's latest alarm, and the memory has the counts that were told early** | Chosen. All entries of one count are then in one queue, in order. |
+
+For that, a vehicle's record keeps the sender of its latest alarm. The keeper also reviews alerts with an SOS first, with an SOS's room in a commit.
+A mute's end is still noticed only once a slice.
 
 ## The upgrade
 

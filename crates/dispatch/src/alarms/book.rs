@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use convoy_core::{Alarms, Fix, Settings, Slice, Vehicle};
 use convoy_service::{Append, Ledger, LedgerEntry, RecordChange, Result, Service, ServiceError};
 use convoy_triage::Rules;
-use convoy_triage::ledger::{AlarmEntry, AlarmRow, Sheet, Terms};
+use convoy_triage::ledger::{AlarmEntry, AlarmNews, AlarmRow, Sheet, Terms};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -71,6 +71,8 @@ struct Page {
     /// and commit after it, so a cursor moves only to a seal.
     taken: Vec<RowId>,
     sheet: Sheet,
+    /// That of the last row which raised its alert. Later changes of the alert take its turn at webhooks.
+    sender: Option<u32>,
     #[serde(skip)]
     bytes: usize,
 }
@@ -189,6 +191,9 @@ impl Book {
         let row = (&found.vehicle, &found.row);
         let mut entries = page.sheet.hear(self.terms(rules), row, found.heeded, track);
         entries.iter_mut().for_each(|it| it.sender = found.sender);
+        if entries.iter().any(|it| matches!(it.news, AlarmNews::Raised(..))) {
+            page.sender = found.sender;
+        }
         self.store(found.vehicle.clone(), page, entries);
     }
 
@@ -201,7 +206,10 @@ impl Book {
     ) {
         let Some(mut page) = self.pages.remove(vehicle) else { return };
         match make(&mut page.sheet, self.terms(rules)) {
-            Some(entry) => self.store(vehicle.clone(), page, vec![entry]),
+            Some(entry) => {
+                let entry = AlarmEntry { sender: page.sender, ..entry };
+                self.store(vehicle.clone(), page, vec![entry]);
+            }
             None => _ = self.pages.insert(vehicle.clone(), page),
         }
     }

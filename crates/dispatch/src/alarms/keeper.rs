@@ -370,15 +370,20 @@ impl Keeper<'_> {
     /// A mute runs out with no change of the rules, so muted alerts are always looked at.
     async fn review(&self, rules: &Rules, has_changed: bool) {
         let is_muted = |it: &Assessment| it.ruling.as_ref().is_some_and(|it| it.muted);
-        let open = self.vehicles(|it| it.open().is_some_and(|it| has_changed || is_muted(it)));
-        for step in open.chunks(STEP) {
-            let review = |book: &mut Book| {
-                let now_ms = rules.present_ms(self.service.now_ms());
-                for vehicle in step {
-                    book.amend(rules, vehicle, |it, terms| it.review(terms, now_ms));
-                }
-            };
-            self.write(false, review).await;
+        let has_sos =
+            |it: &Assessment| it.presses().is_some_and(|it| it.names.contains(Alarms::SOS));
+        for is_sos in [true, false] {
+            let is_wanted =
+                |it: &Assessment| (has_changed || is_muted(it)) && has_sos(it) == is_sos;
+            for step in self.vehicles(|it| it.open().is_some_and(is_wanted)).chunks(STEP) {
+                let review = |book: &mut Book| {
+                    let now_ms = rules.present_ms(self.service.now_ms());
+                    for vehicle in step {
+                        book.amend(rules, vehicle, |it, terms| it.review(terms, now_ms));
+                    }
+                };
+                self.write(is_sos, review).await;
+            }
         }
     }
 

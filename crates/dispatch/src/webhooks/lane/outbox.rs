@@ -49,9 +49,9 @@ impl Due {
 /// How an entry comes before an endpoint's judge.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Reading {
-    /// A press, of which the verdict counts. Earlier entries of its alert may be yet to come.
+    /// An entry of a queue, of which the verdict counts. Its alert's earlier entries in others may be yet to come.
     Early,
-    /// Each entry comes so once, and a press only to be remembered.
+    /// Each entry comes so once, and that of a queue only to be remembered.
     InOrder,
 }
 
@@ -116,7 +116,7 @@ impl Letter {
     fn new(entry: &AlarmEntry, post: Post) -> Option<Self> {
         let alert = entry.alert()?;
         let is_end = matches!(entry.news, AlarmNews::Ended(_));
-        let queue = Queue::of_alert(entry);
+        let queue = Queue::of(entry);
         Some(Self { post: post.into(), incident: alert.incident.clone(), queue, is_end })
     }
 }
@@ -221,7 +221,7 @@ impl Outbox {
         let behind = self.progress.behind.extract_if(.., |_, it| span.contains(it));
         let mut reading = BTreeMap::from_iter(behind);
         for (number, entry) in entries {
-            let Some(queue) = Queue::of_press(entry) else { continue };
+            let Some(queue) = Queue::of(entry) else { continue };
             let cursor = reading.get(&queue).unwrap_or(&head);
             if self.progress.behind.contains_key(&queue) || !(from..*number).contains(cursor) {
                 continue;
@@ -247,7 +247,7 @@ impl Outbox {
         if span.contains(&after) {
             let mut last = through.min(self.presses_taken_through());
             for (number, entry) in entries.iter().filter(|it| it.0 > after) {
-                let is_press = Queue::of_press(entry).is_some();
+                let is_press = Queue::of(entry).is_some();
                 if *number > last || !(is_press || rooms.has_room(None)) {
                     last = last.min(number - 1);
                     break;

@@ -1,6 +1,6 @@
 //! The alarm lane of one of the service's own endpoints: its filter, its memory and its records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +28,8 @@ pub const PREFIX: &str = "webhook-alarms/";
 const OWED_MAX: usize = 4_000;
 /// Bounds the memory of an endpoint that takes presses while its last cursor is stuck.
 const TOLD_EARLY_MAX: usize = 200_000;
+/// Likewise, for one alert. Beyond either, a message may be sent twice.
+const EARLY_COUNTS_MAX: usize = 16;
 /// A successor repeats the messages since the last save, so saves are frequent, unless they are large.
 const SAVE_GAP: Duration = Duration::from_millis(200);
 const SAVE_GAP_A_RECORD: Duration = Duration::from_micros(50);
@@ -35,8 +37,28 @@ const RESTART_GAP: Duration = Duration::from_millis(200);
 /// So many records of the memory stay within the size of one change.
 const RECORDS_A_CHANGE: usize = 5_000;
 
-/// The open alerts that the endpoint has been told of, and of how many of their alarms.
-pub(super) type Told = BTreeMap<IncidentId, u32>;
+/// The open alerts that the endpoint has been told of.
+pub(super) type Told = BTreeMap<IncidentId, Tellings>;
+
+/// A message tells of an alert with so many alarms. No count is told twice.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Tellings {
+    /// The highest, as far as the last cursor has come.
+    in_order: u32,
+    /// Those that queues have told beyond that. They leave out the counts that other queues still owe.
+    early: BTreeSet<u32>,
+}
+
+impl Tellings {
+    fn note_in_order(&mut self, count: u32) {
+        self.in_order = count;
+        self.early.retain(|it| *it > count);
+    }
+
+    fn has(&self, count: u32) -> bool {
+        count <= self.in_order || self.early.contains(&count)
+    }
+}
 
 /// An incident's ID follows. No name holds a tab.
 fn told_prefix(name: &str) -> String {
@@ -114,16 +136,21 @@ pub(super) fn judge(
         AlarmNews::Repeated(_) => return false,
         AlarmNews::Ended(alert) => return told.remove(&alert.incident).is_some(),
         AlarmNews::Raised(_, alert) => (alert, true),
-        AlarmNews::Changed(alert) => (alert, told.get(&alert.incident) < Some(&alert.alarms())),
+        AlarmNews::Changed(alert) => {
+            (alert, !told.get(&alert.incident).is_some_and(|it| it.has(alert.alarms())))
+        }
     };
     // Its own slice may still be open, so that a zone could yet change before the close.
     let time_ms = entry.row().map_or(settings.close_of(entry.slice - 1), |it| it.received_ms);
     let is_due = is_news && passes(terms, alert, time_ms);
     if is_due && reading == Reading::InOrder {
-        told.insert(alert.incident.clone(), alert.alarms());
+        told.entry(alert.incident.clone()).or_default().note_in_order(alert.alarms());
     } else if is_due && told.len() < TOLD_EARLY_MAX {
-        // Its end must follow even if the filter changes first. A count would hide earlier entries.
-        told.entry(alert.incident.clone()).or_insert(0);
+        let early = &mut told.entry(alert.incident.clone()).or_default().early;
+        early.insert(alert.alarms());
+        if early.len() > EARLY_COUNTS_MAX {
+            early.pop_first();
+        }
     }
     is_due
 }
@@ -258,7 +285,7 @@ impl<'a> Follower<'a> {
                     {
                         continue;
                     }
-                    told.insert(alert.incident.clone(), alert.alarms());
+                    told.entry(alert.incident.clone()).or_default().note_in_order(alert.alarms());
                     let restated_in = Some(entry.slice.max(published + 1));
                     let due = Due::new(*number, entry, restated_in);
                     if let Some(post) = self.write(rules, due, entry) {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// A queue that has had so many turns without running dry is a flood.
 pub const FLOOD_TURNS: u32 = 32;
 
-/// One sender's presses of one kind. States and ends have no queue, and go by the lane's last cursor.
+/// One sender's presses of one kind. Ends, and alerts of states alone, have no queue, and go by the lane's last cursor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Queue {
     pub is_sos: bool,
@@ -18,20 +18,18 @@ pub struct Queue {
 }
 
 impl Queue {
-    /// That of an entry whose alert is open, and has a press as its latest alarm.
-    pub fn of_alert(entry: &AlarmEntry) -> Option<Self> {
+    /// That of an entry whose alert is open and has a press. All the entries that tell of the same
+    /// alarms are in one queue, so each can be judged without those of the other queues.
+    pub fn of(entry: &AlarmEntry) -> Option<Self> {
         let (AlarmNews::Raised(_, alert) | AlarmNews::Changed(alert)) = &entry.news else {
             return None;
         };
-        let latest = Some(super::latest_alarms(alert)).filter(|it| it.has_press())?;
+        // A state may bring to light a press that a mute has hidden.
+        let all = alert.presses()?.names;
+        let pressed = [super::latest_alarms(alert), all].into_iter().find(|it| it.has_press())?;
         let tenant = || split(&entry.vehicle).map_or(0, |it| vehicle_hash(it.0.as_bytes()) as u32);
         let sender = entry.sender.unwrap_or_else(tenant);
-        Some(Self { is_sos: latest.contains(Alarms::SOS), sender })
-    }
-
-    /// That of a new press. Only such an entry can be judged without those before it.
-    pub fn of_press(entry: &AlarmEntry) -> Option<Self> {
-        Self::of_alert(entry).filter(|_| matches!(entry.news, AlarmNews::Raised(..)))
+        Some(Self { is_sos: pressed.contains(Alarms::SOS), sender })
     }
 }
 

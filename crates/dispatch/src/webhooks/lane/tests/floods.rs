@@ -9,22 +9,34 @@ const FLOOD: usize = 600;
 const QUIET: u32 = 9;
 
 /// Each entry with when it is made: three floods at once, their ends, and meanwhile the quiet token's presses.
-fn story(dice: &mut StdRng) -> (Vec<Numbered>, Vec<Duration>) {
+/// Every third of those is muted at first. Half of all are ranked anew later, which is no news.
+/// Also gives the numbers of those that are to be sent.
+fn story(dice: &mut StdRng) -> (Vec<Numbered>, Vec<Duration>, BTreeSet<u64>) {
     let mut made = Vec::new();
-    let mut add = |at: Duration, vehicle: usize, alarms: &str, sender: u32| {
+    let mut add = |at: Duration, number: usize, alarms: &str, sender: u32| {
         let (alarms, mut presses) = (Alarms::parse(alarms.as_bytes()), Presses::default());
         presses.add(Press { alarms, time_ms: 0, whence: Whence::Own });
         let alert = Assessment {
-            incident: format!("alarm-1-v{vehicle}").parse().unwrap(),
+            incident: format!("alarm-1-v{number}").parse().unwrap(),
             reasons: vec![(Reason::Presses(presses), 40)],
             ruling: Some(Ruling::default()),
             ..assessment("a", 1, DEPOT, DEPOT)
         };
         let row = AlarmRow { fix: Fix::new(0, Point::default()), received_ms: 0 };
-        let (vehicle, sender) = (format!("v{vehicle}"), Some(sender));
+        let (vehicle, sender) = (format!("v{number}"), Some(sender));
         let entry = |news| AlarmEntry { vehicle: vehicle.as_str().into(), slice: 1, news, sender };
-        made.push((at, entry(AlarmNews::Raised(row, alert.clone()))));
-        made.push((at + Duration::from_secs(3), entry(AlarmNews::Ended(alert))));
+        let ruling = Some(Ruling { muted: true, ..Ruling::default() });
+        let (muted, moment) = (Assessment { ruling, ..alert.clone() }, Duration::from_millis(1));
+        if number >= FLOOD && number.is_multiple_of(3) {
+            made.push((at - 500 * moment, entry(AlarmNews::Raised(row, muted)), false));
+            made.push((at, entry(AlarmNews::Changed(alert.clone())), true));
+        } else {
+            made.push((at, entry(AlarmNews::Raised(row, alert.clone())), true));
+        }
+        if number.is_multiple_of(2) {
+            made.push((at + 200 * moment, entry(AlarmNews::Changed(alert.clone())), false));
+        }
+        made.push((at + Duration::from_secs(3), entry(AlarmNews::Ended(alert)), true));
     };
     for vehicle in 0..FLOOD {
         let (alarms, sender) = [("jamming", 0), ("sos", 0), ("sos", 1)][dice.random_range(0..3)];
@@ -35,7 +47,10 @@ fn story(dice: &mut StdRng) -> (Vec<Numbered>, Vec<Duration>) {
         add(at, FLOOD + step, ["sos", "general"][step % 2], QUIET);
     }
     made.sort_by_key(|it| it.0);
-    (1..).zip(made).map(|(number, (at, entry))| ((number, entry), at)).unzip()
+    let due = (1..).zip(&made).filter(|(_, it)| it.2).map(|it| it.0).collect();
+    let (ledger, came) =
+        (1..).zip(made).map(|(number, (at, entry, _))| ((number, entry), at)).unzip();
+    (ledger, came, due)
 }
 
 fn numbered(due: Due, _: &AlarmEntry) -> Option<Post> {
@@ -45,7 +60,7 @@ fn numbered(due: Due, _: &AlarmEntry) -> Option<Post> {
 /// Checks that all is delivered, in order and in bounded memory. Returns the longest waits of the quiet
 /// token's presses, and of the other lane.
 async fn longest_waits(dice: &mut StdRng, terms: &[Duration]) -> (Duration, Duration) {
-    let ((ledger, came), began) = (story(dice), Instant::now());
+    let ((ledger, came, due), began) = (story(dice), Instant::now());
     let came = |number: u64| began + came[number as usize - 1];
     let taken = Mutex::new(Vec::<(u64, Duration)>::new());
     let receive = async |post: Arc<Post>| {
@@ -96,7 +111,7 @@ async fn longest_waits(dice: &mut StdRng, terms: &[Duration]) -> (Duration, Dura
             press_wait = press_wait.max(wait);
         }
     }
-    assert_eq!(seen.len(), ledger.len());
+    assert_eq!(seen, due);
     (press_wait, other_wait)
 }
 
