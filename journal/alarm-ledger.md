@@ -59,7 +59,7 @@ All on a development build, on four cores of a machine whose load was 50 to 130.
 | 100,000 watched on three nodes, which all begin to report `jamming`; 40 SOS | not run | boards within 0.5 s, with 100,040 open alerts. The webhook did not keep up: [N491](bugs/N491-sos-waits-behind-other-alarms.md) |
 | an upgrade from 0.6.1 with two open alerts, one told before its close | | both keep their IDs and counts, and a resent row raises nothing |
 
-The brief's full load was not run, and nor was the cost of a flood to group alerts measured.
+The cost of a flood to group alerts was not measured. [The full load](#at-the-full-load) came later.
 
 ## What failed, and wrong guesses
 
@@ -69,3 +69,23 @@ The brief's full load was not run, and nor was the cost of a flood to group aler
 - Placing a press by the table of sleepers brought back N254's leak, as that table answers before a shard has learnt its erasures. It is now used only if the read of the stored track is not refused.
 - I took the ledger's own order, SOS first, to be enough in a flood. It is for boards, which sort, and not for a webhook, which is slower than the ledger.
 - `scan` still cannot place an alarm that is much over an hour late, as it keeps an hour of fixes. A cluster can, and `verify` no longer has to agree with `scan` there.
+
+## At the full load
+
+`tests/known-bugs/stress/sos-at-the-full-load.py` ran once, on `3bd1bf76`. Three nodes of two cores, with TLS and tokens, took 2 million vehicles at 251,000 points a second, with 100,000 watched.
+The nodes, the load and the script had eight cores to themselves. Half of the 945 presses were a tenant's, and they were in turn timely, late, without a fix and without a time.
+Each fault hit the coordinator, for 12 s, amid 20 presses a second. Every healthy node had a board of the service's and one of the tenant's, polled every 0.1 s.
+
+Seconds from the answer, as median and worst:
+
+| phase | presses | webhook | the tenant's | boards | the tenant's | the answer itself |
+|---|---|---|---|---|---|---|
+| the first four minutes | 504 | 0.01, 0.41 | 0.01, 0.40 | 0.14, 1.28 | 0.15, 1.29 | 0.03, 0.40 |
+| healthy, with groups | 260 | 0.02, 0.56 | 0.02, 0.49 | 0.19, 0.72 | 0.21, 0.78 | 0.03, 0.33 |
+| killed at a close | 57 | 0.02, 0.42 | 0.02, 0.25 | 0.25, 0.53 | 0.25, 0.50 | 0.05, 0.23 |
+| paused at a close | 55 | 0.03, 0.66 | 0.04, 0.46 | 0.23, 0.75 | 0.26, 0.70 | 0.05, 0.23 |
+| killed between closes | 54 | 0.02, 0.18 | 0.01, 0.18 | 0.17, 0.43 | 0.16, 0.43 | 0.04, 0.21 |
+| the node returns | 15 | 0.02, 0.06 | 0.02, 0.06 | 0.15, 0.40 | 0.20, 0.36 | 0.08, 0.15 |
+
+None was lost, and none had two IDs at a webhook. The cluster used 2.2 cores, and its groups came at most 0.46 s after their close.
+The worst times, at the boards in the first minutes, were not traced. A returning node's own boards were not timed until `status --wait` passed.
