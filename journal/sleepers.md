@@ -107,3 +107,22 @@ The last row is the price: two more thefts of 800 are missed, whose wild fix fel
 
 **What stays** is in the guarantees' table of what cannot be told apart. In 10 s a passing or parked truck can really turn in, and a tracker of 30 s leaves a rest of two fixes.
 A truck that turns sharply at the gate and falls silent within 300 m also still raises `exit`. At 1 to 5 s its whole track would tell, but a rest keeps only four fixes of it.
+
+## A second tester
+
+Another tester (a model) wrote [sixteen stories](../tests/known-bugs/stress/sleepers-and-thefts.py) for 4,800 trucks, in yards of 80 to 400 m at any angle, with 3 or 8 m of noise.
+They pull and brake at 1 m/s². A wild fix is 80 to 300 m off in any direction. Wrong answers, after the fix of [N853](bugs/N853-wild-fix-hides-a-fresh-arrival.md), which mended two:
+
+| story | a fix every 1 to 5 s | 10 or 15 s | 20 to 60 s |
+|---|---|---|---|
+| stolen, with no wild fix: parked, switched off on arrival, after a short sleep, or jammed | 0 of 574 | 0 of 369 | 0 of 557 |
+| stolen, and its last fix is wild | 0 of 328 | 4 of 236 | 18 of 336 |
+| stolen, and its last two are, if it reports every 5 s or oftener; else one | 5 of 123 | 1 of 77 | 0 of 100 |
+| it stays, passes, is parked outside, or left a kilometre ago | 0 of 439 | 0 of 290 | 0 of 471 |
+| it fell silent within 400 m of driving out, before its plan | 11 of 336 | 21 of 212 | 138 of 352 |
+
+The slower trackers' errors that were looked at are the stated limits: a wild fix straight ahead or over 300 m off, or no fix that shows a course. All but two of those missed thefts are of one story, in which the truck is shunted just before.
+The two more of 800 that the section above misses are of the first kind, and cannot be told from a truck that drives out. The quick trackers' errors can, and are [N855](bugs/N855-four-fixes-misjudge-a-quick-sleeper.md).
+
+On a cluster, [another script](../tests/known-bugs/stress/fixed/N852-changes-around-thefts.py) changes plans, tags and zones around each truck's trip, kills the coordinator twice, and holds the alerts against a plain model.
+Its first three runs found nothing in 419 breaches that were due. Reading the code found [N852](bugs/N852-stale-place-misjudges-a-new-secure-zone.md). The script caught that only once each truck had a plan before it was shunted.

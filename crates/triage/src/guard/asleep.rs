@@ -100,7 +100,9 @@ impl Scene<'_> {
         let (approach, since) = self.track.split_at(self.track.iter().position(is_inside)?);
         let began_inside = approach.is_empty() && stood_at.is_none_or(|it| self.holds(zone, it));
         let has_stayed = began_inside || inside.time_ms - since[0].time_ms >= WILD_MS;
-        let has_arrived = !is_outside(&last)
+        // Two fixes inside outweigh one outside that it cannot have reached.
+        let is_last_wild = since[0] != inside && !can_reach(until_inside, &last);
+        let has_arrived = (!is_outside(&last) || is_last_wild)
             && can_reach(approach, &since[0])
             && !is_thrown_off(approach, &since[0]);
         (has_stayed || has_arrived).then_some(inside)

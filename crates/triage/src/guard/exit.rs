@@ -14,7 +14,7 @@ use super::sides::{Returns, Sides};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stay {
     pub zone: String,
-    /// Where it was. If its plan gives way to another, a secure zone that holds this takes over.
+    /// Where it last stood there, or else was first seen. If its plan gives way to another, a secure zone that holds this takes over.
     /// Release 0.6.0 stored none.
     pub place: Option<Point>,
 }
@@ -84,6 +84,13 @@ impl Exits {
     }
 }
 
+/// Whether its last fixes show it standing, away from a place.
+fn stands_elsewhere(scene: &Scene, place: Point) -> bool {
+    let Some([first, later @ ..]) = scene.last_few() else { return false };
+    let is_there = |point| first.point.distance_m(point) <= f64::from(Fix::USUAL_ERROR_M);
+    !is_there(place) && later.iter().all(|it| is_there(it.point))
+}
+
 impl Secured {
     fn follow(&mut self, scene: &Scene) -> Option<Finding> {
         let zones = || scene.plans().flat_map(|it| &it.secure_zones);
@@ -101,7 +108,8 @@ impl Secured {
         };
         if let Some((zone, fix)) = possible.find_map(|it| Some((it, inside(it)?))) {
             let known = self.0.as_ref().filter(|it| it.zone == *zone).and_then(|it| it.place);
-            if !known.is_some_and(|it| scene.holds(zone, it)) {
+            let is_current = |it| scene.holds(zone, it) && !stands_elsewhere(scene, it);
+            if !known.is_some_and(is_current) {
                 self.0 = Some(Stay { zone: zone.clone(), place: Some(fix.point) });
             }
             return Some(Kept);

@@ -113,6 +113,19 @@ fn another_secure_zone_in_the_same_place_takes_over_from_the_first() {
     }
 }
 
+/// N852.
+#[test]
+fn a_part_of_the_yard_takes_over_only_if_the_truck_last_stood_there() {
+    let zones = [("yard", YARD), ("west", [-200, -200, 0, 200]), ("east", [0, -200, 200, 200])];
+    let securing = |name: &str| planned(&zones, |it| it.secure_zones = vec![name.into()]);
+    let shunted = [(100, -120, 0), (160, 120, 0), (400, 120, 0)];
+    Story::new(600, way(&shunted), securing("yard")).then(300, securing("west")).gives("");
+    let stolen = || way(&[&shunted[..], &[(1_400, 20_000, 0)]].concat());
+    for changed_s in [300, 410, 420, 500] {
+        Story::new(700, stolen(), securing("yard")).then(changed_s, securing("east")).gives("exit");
+    }
+}
+
 #[test]
 fn a_truck_that_gets_its_plan_while_it_sleeps_may_not_leave() {
     for (before, planned_s) in [Orders::default(), watched()]

@@ -260,3 +260,17 @@ fn a_parked_truck_is_in_its_yard_though_a_reflection_throws_all_its_last_fixes_o
     };
     assert_eq!([1, 2, 5, 10, 15, 30].map(|it| exits_on_ways(it, parked)), [100; 6]);
 }
+
+/// N853. Its rest has only its last two fixes inside, and one from the road.
+#[test]
+fn a_truck_that_has_just_parked_is_in_its_yard_though_its_last_fix_is_thrown_out_of_reach() {
+    let arriving = |random: &mut StdRng| {
+        let (parked_s, thrown_m) =
+            (random.random_range(15.0..25.0), random.random_range(150.0..280.0));
+        move |s: f64| match s {
+            0.0 => [170.0 + thrown_m, 0.0],
+            _ => [170.0 + 6.0 * (s - parked_s).max(0.0), 0.0],
+        }
+    };
+    assert_eq!([3, 4, 5, 6].map(|it| exits_on_ways(it, arriving)), [100; 4]);
+}
