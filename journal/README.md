@@ -14,6 +14,7 @@ found it, its cause, the fix and what that cost.
 | [slow-trackers](slow-trackers.md) | Mean positions, which find convoys whatever their trackers' rates; suspect groups. |
 | [judging-again](judging-again.md) | Judging a slice a second time, lingering groups and early warnings. |
 | [unheard-is-not-gone](unheard-is-not-gone.md) | Holding back the pieces into which silence cuts a crowd. |
+| [outages-on-winding-roads](outages-on-winding-roads.md) | A tester's outages: queues that set off and hairpins still give false convoys. |
 | [reducers-and-the-reference](reducers-and-the-reference.md) | Four ways in which reducers judged a cut otherwise than the reference. |
 | [rates-on-one-page](rates-on-one-page.md) | Holding every rule to its stated error rates. |
 | [changing-settings](changing-settings.md) | Changing the detection settings of a running cluster. |

@@ -6,6 +6,10 @@ State: open. It is what is left of [N662](N662-outage-on-a-bend-makes-convoys.md
 
 192 vehicles drive at 21 m/s on a bend of 521 m, with a fix every 30 s. 63% fall silent for 67 s. A small group or a warning comes about 50 s after the outage began.
 
-**Cause.** Not traced. Trackers of 30 s fall silent over three slices, so some are still reckoned off the road in the slices after the cut's own, where witnesses count.
+**Cause,** from the reference's `holds`. The witnesses are not asked. Five are a cluster by themselves while most of their neighbours are 5 to 70 m away, and have not been unheard yet.
+So under a quarter are missing, and the five "have left them". Those neighbours are probably still reckoned, with means far off the bend.
 
-**To try.** Print the rows that decide in the reference's `holds`. If it is the witnesses, ask none until `reckon_ms_max` after the cut, and measure what that costs five that leave.
+**A fix that lost.** Count any neighbour within 60 m as absent, and not only one that is back. That mends this seed, and changes no delay of 200 fives that leave a crowd.
+But it changes traffic without an outage: 3 of the 280 starts in SUMO's harsh city come otherwise or not at all, and 7 of 246 with a fifth out.
+
+**To try.** Tell a cut which members are reckoned. That would also mend the second kind of [N851](N851-outage-on-hairpins.md).

@@ -584,7 +584,8 @@ fn a_standing_crowd_that_is_heard_again_bit_by_bit_is_no_small_group() {
         };
         let has_one =
             |slices: &[SliceEvents]| slices.iter().flat_map(|it| &it.events).any(is_of_victims);
-        if has_one(&case.events()) {
+        let events = case.events();
+        if has_one(&events) || first_alert(&events).is_some_and(|it| it < case.earned_from()) {
             return Err(format!("{case:?}"));
         }
         Ok(has_one(&case.events_without_cuts()))

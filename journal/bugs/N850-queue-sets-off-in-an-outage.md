@@ -1,0 +1,18 @@
+# N850: a standing crowd that moves off during an outage becomes convoys
+
+State: open. Found by an independent tester (a model), in [its own outages](../outages-on-winding-roads.md).
+
+**Steps.** Run [the script](../../tests/known-bugs/open/N850-outages-on-winding-roads.py) with `SEEDS=114`, or 167. A queue of 70 to 180 stands, a fifth to seven tenths of its trackers stop, and it then drives off as a whole.
+
+**How it shows.** About 70 s after it sets off, its pieces start as groups, or the crowd's own ID becomes a convoy. That befell 22 of 114 such queues, also on straight roads. In 18 of them this row let a piece go.
+
+**Cause.** The definition's row "it has driven off" lets a set go that stood and now moves, if under 16 witnesses are heard. It is meant for five that leave a silent yard.
+It does not ask whether the other heard members have set off too. So it even lets go of 30 that are in one cluster with 87 more.
+
+| the row holds only if | of the 22, mended | what it gives up |
+|---|---|---|
+| the company and the witnesses that stay are at most 50 | 3 | Little: SUMO's events are the same in 16 of 18 runs with and without outages, and in two one start differs. |
+| they are under a quarter of the cut | 15 | A quarter or more of a yard that leaves while all the rest is silent. It would be held back for up to 18 minutes. |
+
+The second pair of stories gives the same input, but for the road: those that are heard could not have left a single file without the silent between them. So one answer must be chosen.
+Neither was adopted, since the first mends little, and the second gives up true convoys. Both are in `journal/experiments/cuts-and-setting-off.patch`.

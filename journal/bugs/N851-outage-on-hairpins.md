@@ -1,0 +1,14 @@
+# N851: an outage on hairpin bends makes convoys of a column's pieces
+
+State: open. Found by an independent tester (a model), in [its own outages](../outages-on-winding-roads.md).
+
+**Steps.** Run [N850's script](../../tests/known-bugs/open/N850-outages-on-winding-roads.py) with one of the seeds below as `SEEDS`. A column drives through bends of 170° with radii of 100 to 400 m, and a fifth to seven tenths of its trackers stop.
+That gave a false convoy in 10 of 99 such columns. One of 99 on right-angled corners had one too (seed 71), whose cause was not found.
+
+| seeds | cause, from the reference's `holds` |
+|---|---|
+| 41, 61, 205, 320, 588 | The 16 witnesses are those that were nearest. At a hairpin most of them were on the other leg, 220 m across, and drive the other way. They outvote the few ahead and behind, which stay. |
+| 24, 306, 447, 504, 527 | At 17 m/s or more, the silent are reckoned off the bend before they count as unheard. The column breaks while no cut exists, or while its neighbours seem to be heard 500 m away. |
+
+**To try.** For the first, choose witnesses that were heading the same way, or those nearest along the crowd's own links. The second needs what [N750](N750-slow-trackers-out-on-a-tight-bend.md) does.
+Either changes what a shard sends of a cut.
