@@ -89,3 +89,6 @@ Seconds from the answer, as median and worst:
 
 None was lost, and none had two IDs at a webhook. The cluster used 2.2 cores, and its groups came at most 0.46 s after their close.
 The worst times, at the boards in the first minutes, were not traced. A returning node's own boards were not timed until `status --wait` passed.
+
+That run sent JSON alone. A second, on a later build with 200,000 vehicles and three busy cores, took turns with CSV, OsmAnd, Traccar, `convoy send` and two MQTT bridges.
+Its 458 presses reached webhooks within 0.59 s and boards within 0.82 s, through the same faults, and none was lost or doubled. Kafka was in neither run.

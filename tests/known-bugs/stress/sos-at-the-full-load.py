@@ -4,16 +4,18 @@
 Three nodes of two cores take `bench --preset peak`. The service's trucks and a tenant's press in turn: timely, late,
 without a fix and without a time. That is twice a second, and twenty times around a fault. The coordinator is killed at
 a close, later paused, and then killed between two closes. Each healthy node has a board of the service's and one of the
-tenant's. It takes nine minutes. $VEHICLES, $WARM_UP_S and $SEED change the load.
+tenant's. It takes nine minutes. $VEHICLES, $WARM_UP_S and $SEED change the load, and $WAYS the ways in. Each of those
+counts from its answer, which for MQTT is the broker's. Two bridges take each topic.
 """
 
-import collections, itertools, random
+import collections, datetime, itertools, random
 
 from access_kit import *
 
 VEHICLES, WARM_UP_S = int(os.environ.get("VEHICLES", 2_000_000)), int(os.environ.get("WARM_UP_S", 280))
 FLEET = ["--preset", "peak", "--vehicles", str(VEHICLES), "--seed", os.environ.get("SEED", "61")]
 LOOK_GAP_S = 0.1
+WAYS = os.environ.get("WAYS", "json,csv,osmand,traccar,send,mqtt").split(",")
 cluster = Cluster(3500, cores=2, flags=["--memory", "4GiB"]).boot()
 office = cluster.tenant("acme")
 # By vehicle: when its press was first sent and answered, and in which phase. By outlet and vehicle: when it was told.
@@ -45,22 +47,40 @@ def healthy():
     return random.choice([it for it in range(3) if it != broken])
 
 
-def press(name, token, kind):
-    row = {
-        "vehicle": name,
-        "time": (cluster.now() - (90_000 if kind == "late" else 0)) / 1000,
-        "lat": 50,
-        "lon": 9,
-        "alarm": "sos",
-    }
+def is_settled(name, token, row, way):
+    """Makes one try."""
+    if way == "mqtt":
+        topic = "own" if token is None else "tenant"
+        words = ["mosquitto_pub", "-h", "127.0.0.1", "-p", str(cluster.port + 41), "-q", "1", "-t", topic, "-m", json.dumps(row)]
+        return subprocess.run(words).returncode == 0
+    text = "vehicle,time,lat,lon,alarm\n" + ",".join(str(row.get(it, "")) for it in ["vehicle", "time", "lat", "lon", "alarm"])
+    if way == "send":
+        # It retries by itself, and fails for a row that is no position.
+        cluster.cli("send", "-", token=token, stdin=text + "\n")
+        return True
+    names = {"vehicle": "id", "time": "timestamp"}
+    position = {"latitude": row.get("lat", 0), "longitude": row.get("lon", 0), "attributes": {"alarm": "sos"}}
+    if "time" in row:
+        position["fixTime"] = datetime.datetime.fromtimestamp(row["time"], datetime.timezone.utc).isoformat()
+    method, target, body = {
+        "json": ("POST", "/v1/positions", [row]),
+        "csv": ("POST", "/v1/positions", text),
+        "osmand": ("GET", "/v1/osmand?" + "&".join(f"{names.get(key, key)}={value}" for key, value in row.items()), None),
+        "traccar": ("POST", "/v1/traccar", {"device": {"uniqueId": name}, "position": position}),
+    }[way]
+    code, answer = cluster.ask(method, target, body, token, healthy(), 3, {"Idempotency-Key": name})
+    return code == 200 and all(it["status"] != "retry" for it in answer["refused"])
+
+
+def press(name, token, kind, way):
+    time_s = (cluster.now() - (90_000 if kind == "late" else 0)) / 1000
+    row = {"vehicle": name, "time": time_s, "lat": 50, "lon": 9, "alarm": "sos"}
     for field in {"without a fix": ["lat", "lon"], "without a time": ["time"]}.get(kind, []):
         del row[field]
     began, began_in = time.time(), phase
-    while True:
-        code, answer = cluster.ask("POST", "/v1/positions", [row], token, healthy(), 3, {"Idempotency-Key": name})
-        if code == 200 and all(it["status"] != "retry" for it in answer["refused"]):
-            break
+    while not is_settled(name, token, row, way):
         time.sleep(0.1)
+    kind += ", " + way
     presses[name] = (began, time.time(), began_in, kind)
     # An SOS stays at the top of New until then, and would hide later ones from a page of 100.
     time.sleep(8)
@@ -73,8 +93,24 @@ def press(name, token, kind):
 def keep_pressing():
     kinds = ["timely", "late", "without a fix", "without a time"]
     for k in itertools.takewhile(lambda _: phase, itertools.count()):
-        background(press, *((f"theirs{k}", office) if k % 2 else (f"ours{k}", None)), kinds[k // 2 % 4])
+        background(press, *((f"theirs{k}", office) if k % 2 else (f"ours{k}", None)), kinds[k // 2 % 4], WAYS[k // 8 % len(WAYS)])
         time.sleep(0.05 if abs(time.time() - fault_at) < 1 else random.uniform(0.3, 0.7))
+
+
+def start_bridges():
+    def spawn(*words, **variables):
+        child = subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, env=os.environ | variables)
+        atexit.register(child.kill)
+
+    with open(cluster.dir + "/mosquitto.conf", "w") as file:
+        file.write(f"listener {cluster.port + 41} 127.0.0.1\nallow_anonymous true\n")
+    spawn(shutil.which("mosquitto", path=os.environ["PATH"] + ":/usr/sbin"), "-c", file.name)
+    urls = ",".join(f"https://127.0.0.1:{cluster.port + it}" for it in range(3))
+    for (topic, token), twin in itertools.product([("own", cluster.admin), ("tenant", office)], "ab"):
+        flags = ["--broker", f"mqtt://127.0.0.1:{cluster.port + 41}", "--topic", topic, "--client-id", topic + twin]
+        flags += ["--url", urls, "--ca", cluster.keys + "/ca.pem", "--spool", f"{cluster.dir}/spool-{topic}{twin}"]
+        spawn(CONVOY, "bridge", *flags, CONVOY_TOKEN=token)
+    time.sleep(5)
 
 
 def fail(name, how, after_close_ms):
@@ -103,6 +139,8 @@ cluster.ok("POST", "/v1/tags", "vehicle,watched\n" + "".join(it.decode() + ",tru
 url = serve(cluster.port + 40, receive)
 cluster.ok("PUT", "/v1/webhooks/pager", {"url": url + "/own"})
 cluster.ok("PUT", "/v1/tenant-webhooks/acme", {"url": url + "/tenant"})
+if "mqtt" in WAYS:
+    start_bridges()
 reports = []
 load = background(
     lambda: reports.append(cluster.cli("bench", *FLEET, "--warm-up-s", str(WARM_UP_S), "--duration-s", "160", timeout=900))
