@@ -25,7 +25,7 @@ stories both get the press at once, and in all but the second both have had ever
 | away, and the clock is wrong | A clock that runs on gives anchors, though it is up to a day off. |
 | away, and the vehicle has never told a time | Nothing: it pages twice. |
 
-[The script](../../tests/known-bugs/bridge/fixed/N672-timeless-sos-through-two-bridges.py) plays these with Mosquitto, but for the cut and the last.
+[The script](../../tests/known-bugs/bridge/fixed/N672-timeless-sos-through-two-bridges.py) plays these with Mosquitto, but for the cut and the last. On the old build it paged twice in the absence, but not in the first two stories. N671 probably hid those, as neither bridge is delayed.
 
 **Why the last stays.** Bridge A passes on a press at 0 s while B is away. B returns at 12 s, and gets one message with the same bytes. A has had nothing since. Two histories fit:
 
