@@ -135,6 +135,11 @@ impl Shard {
         self.fleet.fixes(key / self.shards, &self.rule).view(&self.window())
     }
 
+    /// How many fixes that view has.
+    pub fn view_len_of(&self, key: u32) -> usize {
+        self.fleet.fixes(key / self.shards, &self.rule).view_len(&self.window())
+    }
+
     /// The same view, if it is known to be *smooth*: all its steps are legs, and cleaning drops nothing.
     pub fn smooth_view_of(&self, key: u32) -> Option<Vec<Fix>> {
         self.fleet.fixes(key / self.shards, &self.rule).smooth_view(&self.window())

@@ -8,9 +8,9 @@
 //! many say much, and the fleet speaks where the origin cannot. Surprise is that chance, in bits.
 
 use convoy_core::Point;
-use smallvec::SmallVec;
 
-use crate::model::{Around, CELL_M, FLOWS_MAX, Flow, HABIT_TRIPS, Model, Posting, kind};
+use super::members::Members;
+use crate::model::{Around, CELL_M, FLOWS_MAX, Flow, HABIT_TRIPS, Model, kind};
 use crate::plane;
 
 /// The ranks, the sharpest first.
@@ -41,8 +41,8 @@ pub(super) struct Way {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Member {
-    flow: Flow,
+pub(super) struct Member {
+    pub flow: Flow,
     at_fork: u8,
     /// Its trips at the origin's start, by the origin, and on the way, by rank.
     before: [u8; 3],
@@ -58,6 +58,10 @@ struct Member {
 }
 
 impl Member {
+    pub fn new(flow: Flow) -> Self {
+        Self { flow, ..Self::default() }
+    }
+
     /// Its rank, and for how many trips it speaks.
     fn voice(&self) -> (usize, u8) {
         let rank = self.before.iter().position(|&trips| trips > 0).unwrap_or(CAME_ALONG);
@@ -72,8 +76,7 @@ impl Member {
 pub(super) struct Company<'a> {
     model: &'a Model,
     way: Way,
-    /// In order of flow.
-    members: Vec<Member>,
+    members: Members,
     is_sample: bool,
     is_bound: bool,
     /// What [`Self::excuse_ends`] and [`Self::excuse_fades`] were given.
@@ -100,6 +103,10 @@ pub(super) struct Verdict {
 }
 
 impl Verdict {
+    pub fn is_usual(&self) -> bool {
+        self.is_known && !self.is_odd()
+    }
+
     /// Whether few or none of a company did it.
     pub fn is_odd(&self) -> bool {
         self.bits >= ODD_BITS || self.trips > 0 && self.guide.is_none()
@@ -112,34 +119,12 @@ pub(crate) fn log2(value: f32) -> f32 {
     (value.to_bits() >> 23) as f32 - 127.0 + fraction * (1.0 + 0.346 * (1.0 - fraction))
 }
 
-/// Calls `each` with the members that a list has, and their trips there. A much longer list is searched
-/// and not read, so that the work follows the members.
-fn meet(members: &mut [Member], list: &[Posting], mut each: impl FnMut(&mut Member, u8)) {
-    if list.len() > 8 * members.len() {
-        for member in members {
-            if let Ok(at) = list.binary_search_by_key(&member.flow, |it| it.flow()) {
-                each(member, list[at].trips());
-            }
-        }
-        return;
-    }
-    let (mut at, mut listed_at) = (0, 0);
-    while let Some((member, posting)) = members.get_mut(at).zip(list.get(listed_at)) {
-        let (flow, listed) = (member.flow, posting.flow());
-        if flow == listed {
-            each(member, posting.trips());
-        }
-        at += usize::from(flow <= listed);
-        listed_at += usize::from(listed <= flow);
-    }
-}
-
 impl<'a> Company<'a> {
     pub fn of(model: &'a Model, way: Way) -> Self {
         let mut company = Self {
             model,
             way,
-            members: Vec::new(),
+            members: Members::default(),
             is_sample: false,
             is_bound: false,
             ends_before: None,
@@ -162,13 +147,13 @@ impl<'a> Company<'a> {
         let at_origin = 1 << kind::START | if was_under_way { kind::DRIVING } else { 0 };
         let model = self.model;
         let at_fork = (model.around(fork), if headings == 0 { at_origin } else { headings });
-        let mut flows = SmallVec::<[Flow; 64]>::new();
+        let mut postings = 0;
         at_fork.0.lists(at_fork.1, |list| {
             self.is_sample |= list.len() > most;
-            flows.extend(list.iter().take(most).map(|it| it.flow()));
+            postings += list.len();
         });
-        self.members.clear();
-        if flows.is_empty() {
+        if postings == 0 {
+            self.members = Members::default();
             return;
         }
         let [origin, passed] = [origin, passed].map(|point| model.around(point));
@@ -177,16 +162,28 @@ impl<'a> Company<'a> {
         let bound_for = destination.map(|to| (model.around(to), arrivals));
         if self.is_sample {
             let judged = judged.map(|(point, kinds)| (model.around(point), kinds));
-            for (around, kinds) in before.into_iter().chain(bound_for).chain(judged) {
+            let mut flows = Vec::new();
+            for (around, kinds) in
+                before.into_iter().chain([at_fork]).chain(bound_for).chain(judged)
+            {
                 around
                     .lists(kinds, |list| flows.extend(list.iter().take(most).map(|it| it.flow())));
             }
+            self.members = Members::with_room(flows.len());
+            for flow in flows {
+                self.members.get_or_add(flow);
+            }
+            self.mark(at_fork, |it| &mut it.at_fork);
+            self.members.retain(|member| member.at_fork > 0);
+        } else {
+            self.members = Members::with_room(postings);
+            at_fork.0.lists(at_fork.1, |list| {
+                for posting in list {
+                    let member = self.members.get_or_add(posting.flow());
+                    member.at_fork = member.at_fork.max(posting.trips());
+                }
+            });
         }
-        flows.sort_unstable();
-        flows.dedup();
-        self.members.extend(flows.iter().map(|&flow| Member { flow, ..Member::default() }));
-        self.mark(at_fork, |it| &mut it.at_fork);
-        self.members.retain(|member| member.at_fork > 0);
         for (rank, place) in before.into_iter().enumerate() {
             self.mark(place, |it| &mut it.before[rank]);
         }
@@ -214,7 +211,7 @@ impl<'a> Company<'a> {
         around.lists(kinds, |list| {
             all +=
                 list.iter().take(HABIT_TRIPS.into()).map(|it| u32::from(it.trips())).sum::<u32>();
-            meet(&mut self.members, list, |member, trips| {
+            self.members.meet(list, |member, trips| {
                 let count = count(member);
                 *count = trips.max(*count);
             });
@@ -235,7 +232,7 @@ impl<'a> Company<'a> {
             let around = model.around(point);
             for (kind, halves) in [(kind::STAY, 1), (kind::FADE, 2)] {
                 around.lists(1 << kind, |list| {
-                    meet(members, list, |it, trips| it.ended = it.ended.max(halves * trips));
+                    members.meet(list, |it, trips| it.ended = it.ended.max(halves * trips));
                 });
             }
         }
@@ -246,9 +243,7 @@ impl<'a> Company<'a> {
     pub fn excuse_fades(&mut self, path: Vec<Point>) {
         if !self.members.is_empty() {
             self.model.lists_along(&path, 1 << kind::FADE, |list| {
-                meet(&mut self.members, list, |it, trips| {
-                    it.faded = it.faded.saturating_add(trips)
-                });
+                self.members.meet(list, |it, trips| it.faded = it.faded.saturating_add(trips));
             });
         }
         self.path = path;
@@ -281,7 +276,7 @@ impl<'a> Company<'a> {
         // In sixteenths of a trip.
         let (mut counts, mut habit_trips, mut best) = ([[0u32; 2]; 3], 0, None);
         let mut passers = 0;
-        for member in &self.members {
+        for member in self.members.iter() {
             let ((rank, trips), at_fork) = (member.voice(), 2 * u32::from(member.at_fork));
             let going_on =
                 at_fork.saturating_sub(u32::from(member.ended).max(2 * u32::from(member.faded)));

@@ -10,6 +10,7 @@ mod alert;
 mod alone;
 mod closure;
 mod company;
+mod members;
 mod pace;
 mod route;
 mod silence;
@@ -430,21 +431,27 @@ impl<'a> Look<'a> {
             }
             return;
         }
-        // Until a stop is long, the verdict only decides whether the vehicle counts as queueing.
-        let may_queue = self.has_company()
-            || self.scene.conditions.get(self.stretch(), self.scene.now_ms).is_some();
-        let is_judged = stopped_s >= STOP_S || may_queue && self.may_be_usual_stop();
-        let is_judged = is_judged && self.state.has(flag::SCORED);
-        let verdict = if is_judged { self.judge_stop() } else { Default::default() };
-        let is_usual = verdict.is_known && !verdict.is_odd();
-        let is_queueing = !is_usual && self.queue(self.has_company());
-        if stopped_s < STOP_S || is_queueing {
+        if stopped_s < STOP_S {
+            // So far it only matters whether the vehicle counts as queueing.
+            let may_queue = self.has_company()
+                || self.scene.conditions.get(self.stretch(), self.scene.now_ms).is_some();
+            if may_queue && !(self.state.has(flag::SCORED) && self.is_at_usual_stop()) {
+                self.queue(self.has_company());
+            }
             return;
         }
+        let verdict =
+            if self.state.has(flag::SCORED) { self.judge_stop() } else { Default::default() };
+        if !verdict.is_usual() && self.queue(self.has_company()) {
+            return;
+        }
+        let is_news = self.is_news(verdict, HALT_BITS + self.retreat_bits());
+        // Only an open alert's end says how its trip ended.
+        let may_tell = is_news || self.state.has(flag::ROUTE_ALERT | flag::PACE_ALERT);
         // Some trackers die on any busy road, so as many must have fallen silent as have driven on.
-        if model.silences_trackers(anchor, DEPARTURE_M.into(), verdict.trips) {
+        if may_tell && model.silences_trackers(anchor, DEPARTURE_M.into(), verdict.trips) {
             self.end_trip(Ending::Arrived);
-        } else if !self.is_news(verdict, HALT_BITS + self.retreat_bits()) {
+        } else if !is_news {
             self.end_trip(if verdict.is_known { Ending::Arrived } else { Ending::Parked });
         } else if !self.fixes().is_empty() {
             if self.state.excused != 0 {

@@ -466,16 +466,21 @@ impl<'a> Look<'a> {
         }
     }
 
-    /// Whether enough of the fleet stop where it is for [`Self::judge_stop`] to find that known.
-    pub(super) fn may_be_usual_stop(&self) -> bool {
+    /// Whether [`Self::judge_stop`] would find it usual, which mostly takes less work to tell.
+    pub(super) fn is_at_usual_stop(&mut self) -> bool {
         let mut trips = 0;
         let count = |it: Posting| trips += u32::from(it.trips());
         self.scene.model.postings(self.state.anchor(), STOPS, HABIT_TRIPS.into(), count);
-        trips >= HABIT_TRIPS.into()
+        trips >= HABIT_TRIPS.into() && self.judge_stop_until(Verdict::is_usual).is_usual()
     }
 
     /// Judges standing where it is. A place that trips start from is as good a stop as one where they stay.
     pub(super) fn judge_stop(&mut self) -> Verdict {
+        self.judge_stop_until(|verdict| verdict.is_known && verdict.bits <= 0.0)
+    }
+
+    /// The same, unless the verdict of its company is enough. That of its origin can only lower a known one.
+    fn judge_stop_until(&mut self, is_enough: impl Fn(&Verdict) -> bool) -> Verdict {
         if self.state.streak == 0 {
             self.state.set_fork(self.state.anchor(), self.state.headings());
         }
@@ -489,6 +494,9 @@ impl<'a> Look<'a> {
             company.judge(anchor, stops)
         };
         let verdict = judge(self.way());
+        if is_enough(&verdict) {
+            return verdict;
+        }
         // By whatever way it came, it may stop where trips from its origin do.
         let way = Way {
             fork: (self.state.origin(), 0),

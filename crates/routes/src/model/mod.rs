@@ -34,7 +34,7 @@ pub(crate) use self::grid::{CELL_M, heading, headings, opposite};
 use self::grid::{Cell, Site, TileId, across, patch};
 pub(crate) use self::learn::{STRETCH_M, YARD_M};
 use self::pair::{Pair, Passage};
-use self::table::Table;
+use self::table::{Recent, Table};
 use self::tile::Tile;
 use crate::format;
 use crate::plane::{self, Spot};
@@ -223,21 +223,6 @@ impl Model {
             (std::mem::take(&mut from.tiles), std::mem::take(&mut from.bytes));
     }
 
-    /// Gives each cell its tile. Those that follow each other mostly have the same.
-    #[inline]
-    fn with_tiles(
-        &self,
-        cells: impl IntoIterator<Item = Cell>,
-    ) -> impl Iterator<Item = (&Tile, u8)> {
-        let mut last = None;
-        cells.into_iter().filter_map(move |cell| {
-            if last.is_none_or(|(id, _)| id != cell.tile) {
-                last = Some((cell.tile, self.tiles.get(cell.tile)));
-            }
-            Some((last?.1?, cell.index))
-        })
-    }
-
     #[inline]
     pub(crate) fn around(&self, point: Point) -> Around<'_> {
         self.with_cells(Cell::around(point))
@@ -245,14 +230,9 @@ impl Model {
 
     #[inline]
     fn with_cells(&self, cells: [Cell; 4]) -> Around<'_> {
-        let (mut around, mut tile) = (Around([None; 4]), None);
-        for (at, cell) in cells.iter().enumerate() {
-            if at == 0 || cell.tile != cells[at - 1].tile {
-                tile = self.tiles.get(cell.tile);
-            }
-            around.0[at] = tile.map(|tile| (tile, cell.index));
-        }
-        around
+        let mut tiles = Recent::new(&self.tiles);
+        let mut find = |cell: Cell| Some((tiles.get(cell.tile)?, cell.index));
+        Around([find(cells[0]), find(cells[1]), find(cells[2]), find(cells[3])])
     }
 
     /// [`Around::lists`] for a point.
@@ -266,7 +246,8 @@ impl Model {
     /// The same for all points of a path, but for the ends of very long legs. No cell comes twice.
     pub(crate) fn lists_along(&self, path: &[Point], kinds: u8, mut each: impl FnMut(&[Posting])) {
         const LEG_STEPS_MAX: usize = 32;
-        let (mut cells, mut last) = (SmallVec::<[Cell; 32]>::new(), None);
+        let (mut found, mut last) = (SmallVec::<[(Cell, &Tile); 8]>::new(), None);
+        let mut tiles = Recent::new(&self.tiles);
         for leg in path.windows(2) {
             let steps = (leg[0].distance_m(leg[1]) as f32 / (CELL_M / 2.0)) as u32 + 1;
             for step in (0..=steps).take(LEG_STEPS_MAX) {
@@ -275,15 +256,14 @@ impl Model {
                     continue;
                 }
                 for cell in Cell::around(point) {
-                    if !cells.iter().rev().take(8).any(|it| *it == cell) {
-                        cells.push(cell);
-                    }
+                    let tile = tiles.get(cell.tile).filter(|it| it.kinds(cell.index, kinds) != 0);
+                    found.extend(tile.map(|tile| (cell, tile)));
                 }
             }
         }
-        cells.sort_unstable();
-        cells.dedup();
-        self.with_tiles(cells).for_each(|(tile, index)| tile.lists(index, kinds, &mut each));
+        found.sort_unstable_by_key(|(cell, _)| *cell);
+        found.dedup_by_key(|(cell, _)| *cell);
+        found.into_iter().for_each(|(cell, tile)| tile.lists(cell.index, kinds, &mut each));
     }
 
     /// Calls `each` with the postings of [`Self::lists`], at most so many of each. Flows are hashes, so
@@ -430,10 +410,14 @@ impl Model {
 
     fn prefetch_cells(&self, cells: &[Cell]) {
         cells.iter().for_each(|cell| self.tiles.prefetch(cell.tile));
-        let mut tiles = SmallVec::<[_; 128]>::from_iter(self.with_tiles(cells.iter().copied()));
-        tiles.iter().for_each(|(tile, _)| tile.prefetch());
-        tiles.retain(|(tile, _)| tile.is_large());
-        tiles.iter().for_each(|(tile, index)| tile.prefetch_near(*index));
+        let mut large = Vec::with_capacity(cells.len());
+        for cell in cells {
+            if let Some(tile) = self.tiles.get(cell.tile) {
+                tile.prefetch();
+                large.extend(tile.is_large().then_some((tile, cell.index)));
+            }
+        }
+        large.iter().for_each(|(tile, index)| tile.prefetch_near(*index));
     }
 
     fn recount(&mut self, trips: impl Fn(Posting) -> u8) {

@@ -102,3 +102,24 @@ impl PartialEq for Table {
         self.len == other.len && self.iter().all(|(id, tile)| other.get(*id) == Some(tile))
     }
 }
+
+/// Finds tiles that mostly come several times in a row.
+pub(super) struct Recent<'a> {
+    table: &'a Table,
+    last: Option<(TileId, Option<&'a Tile>)>,
+}
+
+impl<'a> Recent<'a> {
+    #[inline]
+    pub fn new(table: &'a Table) -> Self {
+        Self { table, last: None }
+    }
+
+    #[inline]
+    pub fn get(&mut self, id: TileId) -> Option<&'a Tile> {
+        match self.last {
+            Some((last, tile)) if last == id => tile,
+            _ => self.last.insert((id, self.table.get(id))).1,
+        }
+    }
+}

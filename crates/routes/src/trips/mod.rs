@@ -120,6 +120,14 @@ impl Fleet for ShardFleet<'_> {
         self.stragglers.get(at / 64).is_some_and(|bits| bits >> (at % 64) & 1 == 1)
     }
 
+    fn view_len(&self, at: usize) -> usize {
+        if self.is_straggler(at) {
+            self.view(at).len()
+        } else {
+            self.shard.view_len_of(self.keys()[at])
+        }
+    }
+
     fn smooth_view(&self, at: usize) -> Option<Vec<Fix>> {
         self.shard.smooth_view_of(self.keys()[at]).filter(|_| !self.is_straggler(at))
     }
