@@ -4,7 +4,7 @@
 the model's bound was fixed at the founding, and a guarded truck had no preference. The aim was that 8M vehicles on twelve nodes score nine tenths of the share that 2M do on three.
 
 **Result: that aim is missed.** The bound can now change, guarded vehicles always teach, and the share falls in proportion to the fleet beyond 4.4M. But more machines still cover no more.
-One design meets the aim in an experiment, and is [not built](#the-next-step).
+One design meets the aim in an experiment, and is [not built](#the-next-step). A full model now [forgets by area](#forgetting-by-area).
 
 ## Method
 
@@ -101,9 +101,32 @@ The price is coverage: a model that is far too small finds fewer odd trips. Befo
 - **Trips from a district that was given up are still recorded,** so that the kept districts know all who drive in them.
 - A lesson names its rules, and those of 0.6.1 still thin the model out, since copies replay them from different checkpoints. The first new lesson changes that.
 
+## The aim's table, as it stands
+
+`evaluate cost --scale 80 --route-memory-mib 13 --preset continent --seed 32`, with 25,000 vehicles in 137 km and 100,000 in 274 km. Sizes are scaled back up. Machines do not enter any of it, so 8M on twelve nodes is 8M on three.
+The last two rows are from `evaluate generated` with seed 31, for the trips from 90 to 180 minutes. Each is one run.
+
+| | 2M | 8M | aim for 8M |
+|---|---|---|---|
+| trips that can be scored at 30 min | 45% | 8% | 41%: **missed** |
+| at 60 min | 90% | 20% | |
+| the model on every node at 30 min | 293 MB | 197 MB | no more: met |
+| the lesson that the coordinator merges and stores, from 20 to 30 min | 1.8 MB a slice | 1.4 MB | does not grow: met here |
+| from 50 to 60 min | 2.2 MB | 2.4 MB | a tenth more: votes grow with the fleet |
+| odd trips found | 88% | 17% | no worse: **missed**, by coverage |
+| alerts that are true | 75% | 67% | |
+
+**The bottleneck** is that every node holds the one model, so only 1.1M of 8M vehicles may teach it. It is not CPU: with four times the memory on every node, 8M score as 2M do.
+
 ## The next step
 
-**Models by origin.** Deal squares of about 47 km to *route shards*, by load and not by a hash. Each has its own log, its model and the states of the trips that began in its squares. A look reads only its origin's model, so no tile is ever fetched.
-   The table shows that this loses almost nothing. It needs one more exchange before the close: a source sends each travelling vehicle's sighting, and its latest fixes, to the owner of its origin.
-   Parked vehicles can stay with their shards, and hand a trip over when it starts. Road conditions are small and can stay shared. A model of 0.6.1 has no origins but those of its `START` postings, whose flows can deal it.
-   Since the squares decide the events, the reference must know them: deal fixed squares, give each its own model, and move whole squares.
+**Models by origin** were weighed again, and not begun. They need an exchange between sources before the close and again after it, states of trips in logs of their own with a hand-over at each departure and arrival,
+and a rerun of both after a failover. None of these parts is of use alone, and all lie on the path from the close to the alerts.
+
+Deal squares of about 47 km to *route shards*, by load and not by a hash. Each has its own log, its model and the states of the trips that began in its squares. A look reads only its origin's model, so no tile is ever fetched.
+The first table shows that this loses almost nothing. A source sends each travelling vehicle's sighting, and its latest fixes, to the owner of its origin.
+Parked vehicles can stay with their shards, and hand a trip over when it starts. Road conditions are small and can stay shared. A model of 0.6.1 has no origins but those of its `START` postings, whose flows can deal it.
+Since the squares decide the events, the reference must know them: deal fixed squares, give each its own model, and move whole squares.
+
+Three things that it needs are there. A square is four by four districts, and a model can give districts up and judge nobody in them. A model's `Coverage` says, in four to six bytes a tile, where it knows nothing,
+so a source need send no sighting from there. And a plain move is three bytes, which bounds the exchange from below.

@@ -11,8 +11,8 @@ use convoy_traffic::{AnomalyKind, Planted, TrafficOptions, Trip, World};
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::run;
 use crate::tally::{self, Alert, Tally};
+use crate::{run, scaled};
 
 pub const START_MS: Millis = 1_780_300_800_000;
 
@@ -28,6 +28,9 @@ pub struct Args {
     after_s: i64,
     #[arg(long, default_value_t = 0)]
     route_memory_mib: u32,
+    /// Record as a fleet so many times as large would
+    #[arg(long, default_value_t = 1)]
+    scale: u64,
     /// Declare every trip's destination
     #[arg(long)]
     declare: bool,
@@ -132,8 +135,11 @@ pub fn run_seed(args: &Args, seed: u64) -> Result<Vec<(Trip, usize, Vec<Alert>)>
         });
         reports
     }));
-    let events =
-        run::replay(batches, &mut scorer, |scorer, slice, fleets| scorer.score(slice, fleets));
+    let events = run::replay(batches, &mut scorer, |scorer, slice, fleets| {
+        let (events, lesson) = scorer.score_only(slice, fleets);
+        scorer.knowledge.learn(slice, &scaled(lesson, args.scale));
+        events
+    });
     let mut alerts = tally::alerts(events);
 
     let path_of = |trip: &Trip| (trip.origin.clone(), trip.destination.clone(), trip.path);

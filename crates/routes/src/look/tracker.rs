@@ -77,12 +77,13 @@ pub(crate) fn still_parked(mut state: State, sighting: Sighting) -> Option<State
     let anchor = state.anchor();
     let off_e7 = anchor.lat_e7.abs_diff(sighting.point.lat_e7);
     let off_e7 = off_e7.max(anchor.lon_e7.abs_diff(sighting.point.lon_e7));
-    if !state.is_at_rest() || off_e7 > NO_MOVE_E7 {
+    if !state.is_parked() || off_e7 > NO_MOVE_E7 {
         return None;
     }
     if sighting.is_short {
         watch_pinning(&mut state, sighting);
     }
+    (state.flags, state.missed_s) = (state.flags | flag::RESTED, 0);
     Some(state)
 }
 

@@ -142,11 +142,8 @@ impl State {
 
     /// Whether this release has made it, and it has no trip and nothing to tell.
     #[inline]
-    pub fn is_at_rest(&self) -> bool {
-        self.outdated == 0
-            && self.flags & (flag::TRAVELLING | flag::RESTED) == flag::RESTED
-            && self.missed_s == 0
-            && !self.is(note::LOST | note::UNOBSERVED)
+    pub fn is_parked(&self) -> bool {
+        self.outdated == 0 && !self.has(flag::TRAVELLING) && !self.is(note::LOST | note::UNOBSERVED)
     }
 
     /// A state that an earlier release left keeps its trip and its alerts, and finds its company anew.
