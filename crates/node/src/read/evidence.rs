@@ -30,6 +30,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const STEP_VEHICLES: usize = 2_048;
 /// About what a young file of a large fleet takes.
 const YOUNG_FILE_BYTES: u64 = 32 << 20;
+/// Counting gives way to a close after each so many steps, so a small shard never waits.
+const STEPS_A_TURN: usize = 32;
 /// Once in so many slices, a vehicle is held against the erasures that a restore has repeated.
 const REPLAYED_EVERY: u64 = 32;
 
@@ -43,7 +45,7 @@ pub struct ReadEvidence {
 }
 
 /// `None` if the shard has forgotten some of the fixes, or does so meanwhile.
-async fn recall(copy: &ShardCopy, ask: &Ask) -> Option<Evidence> {
+async fn recall(node: &ReadNode, copy: &ShardCopy, ask: &Ask) -> Option<Evidence> {
     let begin = |State { shard, .. }: &State| {
         shard.remembers(ask).then(|| (shard.slots(), shard.has_saved_for(ask.slice)))
     };
@@ -53,7 +55,10 @@ async fn recall(copy: &ShardCopy, ask: &Ask) -> Option<Evidence> {
         copy.machine.glance(|state| state.shard.collect_tracks(vehicles, &mut collector)).await;
         tokio::task::yield_now().await;
     }
-    for first in (0..slots).step_by(STEP_VEHICLES).filter(|_| ask.needs_all()) {
+    for (step, first) in (1..).zip((0..slots).step_by(STEP_VEHICLES)).filter(|_| ask.needs_all()) {
+        if step % STEPS_A_TURN == 0 {
+            node.give_way_to_alerts().await;
+        }
         let slots = first..first + STEP_VEHICLES;
         copy.machine.glance(|state| state.shard.collect_counts(slots, &mut collector)).await;
         tokio::task::yield_now().await;
@@ -230,7 +235,7 @@ impl Call for ReadEvidence {
         if !holds().await {
             return Ok(None);
         }
-        let mut evidence = match recall(&copy, &self.ask).await {
+        let mut evidence = match recall(node, &copy, &self.ask).await {
             Some(evidence) => evidence,
             None if self.ask.times_ms.is_empty() => self.ask.nothing(),
             None => self.clone().read_archive(node, &copy).await?,
