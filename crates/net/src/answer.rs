@@ -2,21 +2,25 @@
 //!
 //! Whenever bytes arrive and nothing goes back within a tick, it sends a ping. So a caller whose own
 //! pings are stuck behind a large call on a slow link still hears that the call is getting through.
+//! Whole notes get no ping while anything has lately gone back, which halves the packets of a busy log.
 
 use std::collections::HashMap;
 use std::io;
+use std::mem::replace;
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::Handler;
 use crate::frame::{CALLS_MAX, CallId, Frame, Inbox, Kind, violation};
@@ -85,29 +89,15 @@ async fn serve_connection(
     handler: Arc<dyn Handler>,
 ) -> io::Result<()> {
     let (reader, writer) = tokio::io::split(stream);
+    let (outbox, running, reads_at_note, reads_at_other) = Default::default();
     let session =
-        Arc::new(Session { handler, outbox: Outbox::default(), running: Mutex::default() });
+        Arc::new(Session { handler, outbox, running, meter, reads_at_note, reads_at_other });
     let _abort = AbortCalls(&session);
     tokio::select! {
+        biased;
         result = session.read_calls(reader) => result,
         error = session.outbox.write_to(writer) => Err(error),
-        () = acknowledge(&meter, &session.outbox, &shared) => Ok(()),
-    }
-}
-
-/// Acknowledges bytes. Returns when the caller should long since have closed an idle connection.
-async fn acknowledge(meter: &Meter, outbox: &Outbox, shared: &Shared) {
-    let mut acknowledged = 0;
-    while timeout(2 * shared.timing.idle, meter.was_read.notified()).await.is_ok() {
-        let (reads, writes) = (meter.reads.load(Relaxed), meter.writes.load(Relaxed));
-        if reads == acknowledged {
-            continue;
-        }
-        shared.next_tick().await;
-        acknowledged = reads;
-        if meter.writes.load(Relaxed) == writes {
-            outbox.ping();
-        }
+        () = session.acknowledge(&shared) => Ok(()),
     }
 }
 
@@ -115,6 +105,11 @@ struct Session {
     handler: Arc<dyn Handler>,
     outbox: Outbox,
     running: Mutex<HashMap<CallId, AbortHandle>>,
+    meter: Arc<Meter>,
+    /// The meter's count of reads when the last note was whole.
+    reads_at_note: AtomicU64,
+    /// Likewise for the last frame of any other kind.
+    reads_at_other: AtomicU64,
 }
 
 struct AbortCalls<'a>(&'a Session);
@@ -131,12 +126,54 @@ impl Session {
         let mut inbox = Inbox::default();
         loop {
             let frame = inbox.read(&mut reader).await?;
+            let is_note = frame.kind == Kind::Note;
+            let mark = if is_note { &self.reads_at_note } else { &self.reads_at_other };
+            mark.store(self.meter.reads.load(Relaxed), Relaxed);
             match frame.kind {
                 Kind::Call => self.start(frame)?,
                 Kind::Note => self.handler.hear(frame.head, frame.body),
                 Kind::Cancel => self.cancel(frame.id),
                 Kind::Ping | Kind::Part => {}
                 Kind::Answer | Kind::Failure => return Err(violation("an answer from a caller")),
+            }
+        }
+    }
+
+    /// Acknowledges bytes. Returns when the caller should long since have closed an idle connection.
+    async fn acknowledge(&self, shared: &Shared) {
+        let (meter, timing) = (&*self.meter, shared.timing);
+        let mut idle = pin!(sleep(2 * timing.idle));
+        // Set only while a ping is owed. An answer usually goes first, and then no timer wakes the thread.
+        let mut ping_due = pin!(None::<Sleep>);
+        let (mut reads, mut writes, mut trusted_until) = (0, 0, Instant::now());
+        let mut is_trusted = false;
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = OptionFuture::from(ping_due.as_mut().as_pin_mut()) => {
+                    ping_due.set(None);
+                    self.outbox.ping();
+                    continue;
+                }
+                () = meter.moved.notified() => {}
+                () = &mut idle => return,
+            }
+            let now = Instant::now();
+            // The greeting does not count, since the caller does not take it for a frame.
+            if replace(&mut writes, meter.writes.load(Relaxed)) != writes && reads > 0 {
+                trusted_until = now + timing.trust();
+            }
+            if replace(&mut reads, meter.reads.load(Relaxed)) != reads {
+                idle.as_mut().reset(now + 2 * timing.idle);
+                is_trusted = now < trusted_until;
+            }
+            let acknowledged = meter.reads_at_write.load(Relaxed);
+            let are_whole_notes = self.reads_at_note.load(Relaxed) == reads
+                && self.reads_at_other.load(Relaxed) <= acknowledged;
+            if reads == acknowledged || (are_whole_notes && is_trusted) {
+                ping_due.set(None);
+            } else if ping_due.is_none() {
+                ping_due.set(Some(shared.next_tick()));
             }
         }
     }

@@ -46,7 +46,8 @@ pub trait Network: Send + Sync + 'static {
     ///
     /// Notes go on the quick lane, and arrive in order unless the connection breaks between them.
     /// Returns false if this one is dropped at once: the peer is down, or is far behind with them.
-    fn tell(&self, to: &str, head: Bytes, body: Bytes) -> bool;
+    /// The body may be in pieces, which the peer gets as one.
+    fn tell(&self, to: &str, head: Bytes, body: Vec<Bytes>) -> bool;
 
     /// How long a peer has left this node waiting for any sign of life. It is zero while nothing
     /// is asked of the peer, and [`Duration::MAX`] once calls to it fail.

@@ -44,15 +44,21 @@ pub struct Frame {
     pub id: CallId,
     pub head: Bytes,
     pub body: Bytes,
+    /// More of the body, in a note that is being sent.
+    pub pieces: Vec<Bytes>,
 }
 
 impl Frame {
     pub fn new(kind: Kind, id: CallId, body: Bytes) -> Self {
-        Self { kind, id, head: Bytes::new(), body }
+        Self { kind, id, head: Bytes::new(), body, pieces: Vec::new() }
+    }
+
+    pub fn payload(&self) -> impl Iterator<Item = &[u8]> {
+        [&self.head, &self.body].into_iter().chain(&self.pieces).map(|bytes| &bytes[..])
     }
 
     pub fn payload_bytes(&self) -> usize {
-        self.head.len() + self.body.len()
+        self.payload().map(<[u8]>::len).sum()
     }
 
     /// Takes the next part off a body that is too long for one frame.
@@ -60,7 +66,7 @@ impl Frame {
         let rest = self.body.len().checked_sub(PART_BYTES);
         let rest = rest.filter(|&rest| rest > 0 && self.kind != Kind::Note)?;
         let head = Bytes::copy_from_slice(&(rest as u64).to_le_bytes());
-        Some(Self { kind: Kind::Part, id: self.id, head, body: self.body.split_to(PART_BYTES) })
+        Some(Self { head, ..Self::new(Kind::Part, self.id, self.body.split_to(PART_BYTES)) })
     }
 
     pub fn header(&self) -> [u8; HEADER_BYTES] {
@@ -70,7 +76,7 @@ impl Frame {
         rest.put_u8(self.kind as u8);
         rest.put_u64_le(self.id);
         rest.put_u32_le(self.head.len() as u32);
-        rest.put_u32_le(self.body.len() as u32);
+        rest.put_u32_le((self.payload_bytes() - self.head.len()) as u32);
         header
     }
 
@@ -91,7 +97,7 @@ impl Frame {
         check_size(head_bytes.saturating_add(body_bytes)).map_err(violation)?;
         let head = read_bytes(reader, head_bytes).await?;
         let body = read_bytes(reader, body_bytes).await?;
-        Ok(Self { kind, id, head, body })
+        Ok(Self { head, ..Self::new(kind, id, body) })
     }
 }
 
@@ -162,7 +168,7 @@ mod tests {
     use super::*;
 
     fn encoded() -> (Frame, Vec<u8>) {
-        let frame = Frame { kind: Kind::Call, id: 7, head: "ab".into(), body: "cde".into() };
+        let frame = Frame { head: "ab".into(), ..Frame::new(Kind::Call, 7, "cde".into()) };
         let bytes = [&frame.header()[..], &frame.head, &frame.body].concat();
         (frame, bytes)
     }

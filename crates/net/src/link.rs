@@ -3,11 +3,13 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::frame::{CALLS_MAX, CallId, FRAME_BYTES_MAX, Frame, Inbox, Kind, violation};
@@ -31,6 +33,8 @@ pub struct Link {
     pub meter: Arc<Meter>,
     /// Woken when a call starts on a link that was not waiting for anything.
     pub woken: Notify,
+    /// Woken when it waits for nothing any more.
+    pub settled: Notify,
     pub closed: CancellationToken,
     window: Semaphore,
     calls: Mutex<Calls>,
@@ -42,6 +46,10 @@ struct Calls {
     waiting: HashMap<CallId, oneshot::Sender<Outcome>>,
     /// No frame has come since the last call, even if that call was abandoned.
     unacknowledged: bool,
+    /// When the last frame came.
+    heard: Option<Instant>,
+    /// Whether a note has been sent since [`Link::take_has_told`].
+    has_told: bool,
     closed_by: Option<String>,
 }
 
@@ -70,6 +78,7 @@ impl Link {
             outbox: Outbox::default(),
             meter: Arc::default(),
             woken: Notify::new(),
+            settled: Notify::new(),
             closed,
             window: Semaphore::new(WINDOW_BYTES),
             calls: Mutex::default(),
@@ -90,18 +99,28 @@ impl Link {
             id
         };
         let _abandon = Abandon(self, id);
-        self.outbox.push(Frame { kind: Kind::Call, id, head, body });
+        self.outbox.push(Frame { head, ..Frame::new(Kind::Call, id, body) });
         receiver.await.expect("a waiting call is always told its outcome")
     }
 
-    /// Queues a note, unless the link is closed or backed up.
-    pub fn tell(&self, head: Bytes, body: Bytes) -> bool {
-        let is_taken = self.outbox.note_bytes() < NOTES_BYTES_MAX
-            && self.expect_bytes(&mut self.calls.lock()).is_ok();
-        if is_taken {
-            self.outbox.push(Frame { kind: Kind::Note, id: 0, head, body });
+    /// Queues a note, unless the link is closed or backed up. It starts the watch for silence only if
+    /// nothing has come for `trust`, since the peer would not acknowledge it otherwise.
+    pub fn tell(&self, note: Frame, trust: Duration) -> bool {
+        let mut calls = self.calls.lock();
+        if calls.closed_by.is_some() || self.outbox.note_bytes() >= NOTES_BYTES_MAX {
+            return false;
         }
-        is_taken
+        if calls.heard.is_none_or(|at| at.elapsed() >= trust) {
+            self.expect_bytes(&mut calls).expect("the link is open");
+        }
+        calls.has_told = true;
+        drop(calls);
+        self.outbox.push(note);
+        true
+    }
+
+    pub fn take_has_told(&self) -> bool {
+        std::mem::take(&mut self.calls.lock().has_told)
     }
 
     /// Starts the watch for silence, before something is sent. Fails if the link is closed.
@@ -149,15 +168,20 @@ impl Link {
                 Err(error) => return error,
             };
             let mut calls = self.calls.lock();
-            calls.unacknowledged = false;
+            (calls.unacknowledged, calls.heard) = (false, Some(Instant::now()));
             let outcome = match frame.kind {
-                Kind::Answer => Ok(frame.body),
-                Kind::Failure => Err(String::from_utf8_lossy(&frame.body).into_owned()),
-                Kind::Ping | Kind::Part | Kind::Cancel => continue,
+                Kind::Answer => Some(Ok(frame.body)),
+                Kind::Failure => Some(Err(String::from_utf8_lossy(&frame.body).into_owned())),
+                Kind::Ping | Kind::Part | Kind::Cancel => None,
                 Kind::Call | Kind::Note => return violation("a call from the answering side"),
             };
-            if let Some(sender) = calls.waiting.remove(&frame.id) {
+            if let Some(outcome) = outcome
+                && let Some(sender) = calls.waiting.remove(&frame.id)
+            {
                 let _ = sender.send(outcome);
+            }
+            if !calls.expects_bytes() {
+                self.settled.notify_one();
             }
         }
     }

@@ -13,15 +13,18 @@ use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
 use tokio::sync::broadcast;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use crate::frame::{PART_BYTES, check_size};
+use crate::frame::{Frame, Kind, PART_BYTES, check_size};
 use crate::link::Outcome;
 use crate::peer::Peer;
 use crate::{Address, Handler, Lane, NetError, Network, NodeKeys, answer};
 
 pub const TICKS_PER_SILENCE: u32 = 12;
+/// Notes ask for no sign of life while the last one is so recent. It is a little longer than the gap
+/// between a node's pulses, whose answers therefore stand in for all acknowledgements of notes.
+const TRUSTED_TICKS: u32 = 5;
 /// Room for every node of a large cluster to connect at once.
 const BACKLOG: u32 = 4_096;
 /// Past this many peers, those with no connection or probe are forgotten.
@@ -62,6 +65,10 @@ impl Timing {
         (self.silence / TICKS_PER_SILENCE).max(Duration::from_millis(1))
     }
 
+    pub(crate) fn trust(&self) -> Duration {
+        self.tick() * TRUSTED_TICKS
+    }
+
     pub(crate) fn ticks_in(&self, span: Duration) -> u32 {
         span.div_duration_f64(self.tick()) as u32
     }
@@ -88,8 +95,8 @@ pub struct Shared {
 
 impl Shared {
     /// Waits for the next tick. All connections share their ticks, and so their wake-ups.
-    pub async fn next_tick(&self) {
-        sleep_until(next_multiple(self.started, self.timing.tick())).await;
+    pub fn next_tick(&self) -> Sleep {
+        sleep_until(next_multiple(self.started, self.timing.tick()))
     }
 }
 
@@ -220,9 +227,11 @@ impl Network for TcpNetwork {
         outcome.map_err(|cause| NetError { peer: to.to_owned(), cause, is_refused: is_refused() })
     }
 
-    fn tell(&self, to: &str, head: Bytes, body: Bytes) -> bool {
-        check_size(head.len() + body.len()).is_ok()
-            && self.peer(to).link(Lane::Quick).is_ok_and(|link| link.tell(head, body))
+    fn tell(&self, to: &str, head: Bytes, body: Vec<Bytes>) -> bool {
+        let trust = self.shared.timing.trust();
+        let note = Frame { head, pieces: body, ..Frame::new(Kind::Note, 0, Bytes::new()) };
+        check_size(note.payload_bytes()).is_ok()
+            && self.peer(to).link(Lane::Quick).is_ok_and(|link| link.tell(note, trust))
     }
 
     fn silence(&self, peer: &str) -> Duration {

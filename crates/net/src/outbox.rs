@@ -93,7 +93,7 @@ impl Outbox {
 async fn write_batch(writer: &mut (impl AsyncWrite + Unpin), batch: &[Frame]) -> io::Result<()> {
     let headers: Vec<_> = batch.iter().map(Frame::header).collect();
     let mut slices: Vec<_> = std::iter::zip(&headers, batch)
-        .flat_map(|(header, frame)| [&header[..], &frame.head, &frame.body])
+        .flat_map(|(header, frame)| std::iter::once(&header[..]).chain(frame.payload()))
         .filter(|part| !part.is_empty())
         .map(IoSlice::new)
         .collect();

@@ -16,6 +16,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -215,7 +216,9 @@ impl Peer {
     /// Returns when the link should end. A link that waits for nothing costs no timer ticks.
     async fn watch(&self, link: &Link) -> End {
         loop {
+            link.take_has_told();
             if timeout(self.shared.timing.idle, link.woken.notified()).await.is_err()
+                && !link.take_has_told()
                 && self.retire(link)
             {
                 return End::Closed("the connection was idle".into());
@@ -239,8 +242,16 @@ impl Peer {
         let timing = self.shared.timing;
         let mut own = Quiet::new(link.meter.reads.load(Relaxed));
         let mut any = Quiet::new(self.state.lock().reads());
-        // The wait up to the first tick is no whole one, and most calls are answered within it.
-        self.shared.next_tick().await;
+        // The wait up to the first tick is no whole one. Most calls are answered within it, and then
+        // the thread need not wake for it.
+        let mut first_tick = pin!(self.shared.next_tick());
+        while link.expects_bytes() {
+            tokio::select! {
+                biased;
+                () = &mut first_tick => break,
+                () = link.settled.notified() => {}
+            }
+        }
         while link.expects_bytes() {
             self.shared.next_tick().await;
             let own_ticks = own.tick(link.meter.reads.load(Relaxed));

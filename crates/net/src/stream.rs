@@ -5,13 +5,14 @@
 
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
-use std::pin::Pin;
+use std::ops::RangeInclusive;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use rustls::pki_types::ServerName;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -23,8 +24,11 @@ const WORD: [u8; 8] = *b"\0convoy\0";
 /// Covers the frames. Nodes with different values refuse each other, so raising it costs a full stop.
 /// What nodes say in the frames changes behind a cluster version instead; see `docs/formats.md`.
 const VERSION: u32 = 7;
-/// The buffer lies under TLS, which by itself asks the socket for 4 KiB at a time.
-const READ_BUFFER_BYTES: usize = 32 << 10;
+/// The buffer lies under TLS, which by itself asks the socket for 4 KiB at a time. It doubles whenever a
+/// read fills it, since most of a large cluster's connections carry little.
+const READ_BYTES: RangeInclusive<usize> = 8 << 10..=256 << 10;
+/// How much TLS encrypts for one write. A wave's entries fit, so the peer wakes once for them.
+const WRITE_BYTES_MAX: usize = 256 << 10;
 
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
@@ -36,18 +40,38 @@ pub type Stream = Box<dyn Duplex>;
 pub struct Meter {
     pub reads: AtomicU64,
     pub writes: AtomicU64,
-    pub was_read: Notify,
+    /// What `reads` was at the last write.
+    pub reads_at_write: AtomicU64,
+    /// Tells of each read and write.
+    pub moved: Notify,
 }
 
 struct Metered {
     socket: TcpStream,
     meter: Arc<Meter>,
+    /// The last read, and how much of it has been handed on.
+    buffer: Vec<u8>,
+    taken: usize,
 }
 
 impl Metered {
-    fn buffered(socket: TcpStream, meter: Arc<Meter>) -> io::Result<BufReader<Self>> {
+    fn new(socket: TcpStream, meter: Arc<Meter>) -> io::Result<Self> {
         socket.set_nodelay(true)?;
-        Ok(BufReader::with_capacity(READ_BUFFER_BYTES, Self { socket, meter }))
+        Ok(Self { socket, meter, buffer: Vec::with_capacity(*READ_BYTES.start()), taken: 0 })
+    }
+
+    fn poll_refill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let bytes = self.buffer.len();
+        if bytes == self.buffer.capacity() && bytes < *READ_BYTES.end() {
+            self.buffer = Vec::with_capacity(2 * bytes);
+        }
+        self.buffer.clear();
+        self.taken = 0;
+        if ready!(pin!(self.socket.read_buf(&mut self.buffer)).poll(context))? > 0 {
+            self.meter.reads.fetch_add(1, Relaxed);
+            self.meter.moved.notify_one();
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -55,15 +79,16 @@ impl AsyncRead for Metered {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
+        into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let before = buffer.filled().len();
-        let poll = Pin::new(&mut self.socket).poll_read(context, buffer);
-        if buffer.filled().len() > before {
-            self.meter.reads.fetch_add(1, Relaxed);
-            self.meter.was_read.notify_one();
+        if self.taken == self.buffer.len() {
+            ready!(self.poll_refill(context))?;
         }
-        poll
+        let rest = &self.buffer[self.taken..];
+        let count = rest.len().min(into.remaining());
+        into.put_slice(&rest[..count]);
+        self.taken += count;
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -84,6 +109,8 @@ impl AsyncWrite for Metered {
         let poll = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
         if poll.is_ready() {
             self.meter.writes.fetch_add(1, Relaxed);
+            self.meter.reads_at_write.store(self.meter.reads.load(Relaxed), Relaxed);
+            self.meter.moved.notify_one();
         }
         poll
     }
@@ -123,13 +150,15 @@ pub async fn open(
     keys: Option<&NodeKeys>,
     meter: Arc<Meter>,
 ) -> io::Result<Stream> {
-    let socket = Metered::buffered(socket, meter)?;
+    let socket = Metered::new(socket, meter)?;
     let mut stream: Stream = match keys {
         None => Box::new(socket),
         Some(keys) => {
             let name = ServerName::try_from(host_of(address).to_owned());
             let connector = TlsConnector::from(keys.peer_client.clone());
-            Box::new(connector.connect(name.map_err(io::Error::other)?, socket).await?)
+            let mut tls = connector.connect(name.map_err(io::Error::other)?, socket).await?;
+            tls.get_mut().1.set_buffer_limit(Some(WRITE_BYTES_MAX));
+            Box::new(tls)
         }
     };
     greet(&mut stream).await?;
@@ -146,10 +175,14 @@ pub async fn accept(
     keys: Option<&NodeKeys>,
     meter: Arc<Meter>,
 ) -> io::Result<Stream> {
-    let socket = Metered::buffered(socket, meter)?;
+    let socket = Metered::new(socket, meter)?;
     let mut stream: Stream = match keys {
         None => Box::new(socket),
-        Some(keys) => Box::new(TlsAcceptor::from(keys.peer_server.clone()).accept(socket).await?),
+        Some(keys) => {
+            let mut tls = TlsAcceptor::from(keys.peer_server.clone()).accept(socket).await?;
+            tls.get_mut().1.set_buffer_limit(Some(WRITE_BYTES_MAX));
+            Box::new(tls)
+        }
     };
     let version = read_greeting(&mut stream).await?;
     greet(&mut stream).await?;

@@ -46,13 +46,50 @@ async fn notes_arrive_in_order_and_are_refused_when_they_back_up_or_their_peer_i
     let ((a, _), (b, echo)) = (node(None, Timing::default()), node(None, Timing::default()));
     // Nothing is written meanwhile, since this never yields.
     let notes = (0..100).map(|number| Bytes::from(vec![number; 1 << (number % 21)]));
+    let halves = |note: &Bytes| vec![note.slice(..note.len() / 2), note.slice(note.len() / 2..)];
     let taken =
-        Vec::from_iter(notes.take_while(|note| a.tell(b.address(), "".into(), note.clone())));
+        Vec::from_iter(notes.take_while(|note| a.tell(b.address(), "".into(), halves(note))));
     assert!((40..50).contains(&taken.len()), "{}", taken.len());
     eventually(async || echo.notes.lock().len() == taken.len()).await;
     assert!(*echo.notes.lock() == taken);
     b.stop();
-    eventually(async || !a.tell(b.address(), "".into(), "".into())).await;
+    eventually(async || !a.tell(b.address(), "".into(), Vec::new())).await;
+}
+
+#[tokio::test]
+async fn notes_between_answered_calls_draw_no_acknowledgements() {
+    let timing = Timing { silence: Duration::from_millis(1_200), ..Timing::default() };
+    let ((a, _), (b, _)) = (node(None, timing), node(None, timing));
+    let proxy = Proxy::to(b.address()).await;
+    ask(&a, &proxy.address, "").await.unwrap();
+    let before = proxy.back.reads.load(SeqCst);
+    for _ in 0..10 {
+        assert!(a.tell(&proxy.address, "note".into(), Vec::new()));
+        sleep(timing.silence / 8).await;
+        ask(&a, &proxy.address, "").await.unwrap();
+    }
+    // A tick may fall between a call and its answer.
+    let acknowledgements = proxy.back.reads.load(SeqCst) - before - 10;
+    assert!(acknowledgements <= 3, "{acknowledgements}");
+}
+
+#[tokio::test]
+async fn notes_alone_keep_their_connection_and_find_a_cut_in_either_direction() {
+    for cuts_forth in [true, false] {
+        let timing = Timing { idle: Duration::from_millis(200), ..Timing::default() };
+        let ((a, _), (b, echo)) = (node(None, timing), node(None, timing));
+        let proxy = Proxy::to(b.address()).await;
+        let tell = || a.tell(&proxy.address, "note".into(), Vec::new());
+        for _ in 0..100 {
+            assert!(tell());
+            sleep(Duration::from_millis(10)).await;
+        }
+        eventually(async || echo.notes.lock().len() == 100).await;
+        assert_eq!(proxy.connections.load(SeqCst), 1);
+        if cuts_forth { &proxy.forth } else { &proxy.back }.cut();
+        let is_down = || a.silence(&proxy.address) == Duration::MAX;
+        eventually(async || !tell() && is_down()).await;
+    }
 }
 
 #[tokio::test]

@@ -33,7 +33,10 @@ impl Replica {
         let is_sent = match entries.ok().filter(is_whole) {
             Some(entries) if self.group.lock().term() == term => {
                 append.entries = entries;
-                let (request, body) = wire::pack(vec![append]);
+                let (request, commands) = wire::pack(vec![append]);
+                // A large command is always alone, and is not copied.
+                let body =
+                    if let [one] = &commands[..] { one.clone() } else { commands.concat().into() };
                 context.caller.call::<()>(to, Lane::Slice, request, body).await.is_ok()
             }
             _ => false,

@@ -92,13 +92,12 @@ pub(crate) fn decode_call(head: &[u8]) -> Result<Call, Refusal> {
     decode(head.strip_prefix(&[CALL_TAG, VERSION]).ok_or(Refusal::Unreadable)?)
 }
 
-/// Moves the commands into a body. A lone one, as every large one is, is not copied.
-pub(crate) fn pack(mut messages: Vec<Message>) -> (Request, Bytes) {
+/// Takes out the commands, which are the pieces of the body.
+pub(crate) fn pack(mut messages: Vec<Message>) -> (Request, Vec<Bytes>) {
     let entries = messages.iter_mut().flat_map(|message| &mut message.entries);
-    let mut commands: Vec<_> = entries.map(|entry| entry.swap_command(Bytes::new())).collect();
+    let commands: Vec<_> = entries.map(|entry| entry.swap_command(Bytes::new())).collect();
     let lengths = commands.iter().map(Bytes::len).collect();
-    let body = if commands.len() == 1 { commands.remove(0) } else { commands.concat().into() };
-    (Request::Messages(messages, lengths), body)
+    (Request::Messages(messages, lengths), commands)
 }
 
 pub(crate) fn unpack(

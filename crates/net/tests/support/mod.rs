@@ -82,6 +82,8 @@ pub struct Flow {
     pub bytes_per_s: AtomicUsize,
     /// How long the next bytes are held, once.
     pub stall_ms: AtomicUsize,
+    /// How often it has had bytes to carry.
+    pub reads: AtomicUsize,
     /// While set, bytes vanish. A connection that lost any never carries more, as if TCP were
     /// backing off for ever.
     is_cut: AtomicBool,
@@ -100,6 +102,7 @@ impl Flow {
         let mut buffer = [0; 1024];
         let mut lost = false;
         while let Ok(count @ 1..) = from.read(&mut buffer).await {
+            self.reads.fetch_add(1, SeqCst);
             if let ms @ 1.. = self.stall_ms.swap(0, SeqCst) {
                 sleep(Duration::from_millis(ms as u64)).await;
             }

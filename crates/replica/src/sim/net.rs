@@ -412,10 +412,10 @@ impl Network for Endpoint {
         }
     }
 
-    fn tell(&self, to: &str, head: Bytes, body: Bytes) -> bool {
+    fn tell(&self, to: &str, head: Bytes, body: Vec<Bytes>) -> bool {
         let is_open = !self.dead.is_cancelled() && self.silence(to) < Duration::MAX;
         if is_open {
-            self.net.post(&self.address, to, head, body);
+            self.net.post(&self.address, to, head, body.concat().into());
         }
         is_open
     }
