@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::fs::{self, File, TryLockError};
-use std::io;
+use std::io::{self, IoSlice, Seek, SeekFrom, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -47,6 +47,15 @@ pub trait DiskFile: Send + Sync {
     /// Reads exactly `length` bytes.
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// [`Self::write_at`] for bytes that are in pieces. Only one thread at a time may call it.
+    fn write_pieces_at(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
+        self.write_at(offset, &pieces.concat())
+    }
+    /// [`Self::write_at`] for the first bytes of a file that nobody else uses yet, and that is seldom
+    /// read. They may bypass the system's cache.
+    fn fill(&self, bytes: &[u8]) -> io::Result<()> {
+        self.write_at(0, bytes)
+    }
     fn sync(&self) -> io::Result<()>;
 }
 
@@ -169,6 +178,29 @@ impl DiskFile for File {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.write_all_at(bytes, offset)
+    }
+
+    /// Not by `rustix`'s `pwritev`: the fault tests' power cuts undo only writes that go through libc.
+    fn write_pieces_at(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
+        let filled = pieces.iter().filter(|piece| !piece.is_empty());
+        let mut slices = Vec::from_iter(filled.map(|piece| IoSlice::new(piece)));
+        let (mut file, mut rest) = (self, &mut slices[..]);
+        file.seek(SeekFrom::Start(offset))?;
+        while !rest.is_empty() {
+            match file.write_vectored(rest) {
+                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Ok(written) => IoSlice::advance_slices(&mut rest, written),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn fill(&self, bytes: &[u8]) -> io::Result<()> {
+        let written = crate::direct::write_start(self, bytes)?;
+        self.write_all_at(&bytes[written..], written as u64)
     }
 
     fn sync(&self) -> io::Result<()> {

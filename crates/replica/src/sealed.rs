@@ -36,7 +36,7 @@ pub(crate) fn write_whole(
     bytes: &[u8],
 ) -> io::Result<()> {
     let file = disk.create(draft)?;
-    file.write_at(0, bytes)?;
+    file.fill(bytes)?;
     file.sync()?;
     disk.rename(draft, path)
 }

@@ -51,6 +51,35 @@ fn files_hold_what_was_written() {
 }
 
 #[test]
+fn more_pieces_than_one_system_call_takes_are_written_in_order() {
+    on_both(|disk| {
+        let _guard = disk.lock().unwrap();
+        let pieces = Vec::from_iter((0..3_000).map(|number| vec![number as u8; number % 7]));
+        let (file, whole) = (disk.create("f").unwrap(), pieces.concat());
+        file.write_pieces_at(9, &Vec::from_iter(pieces.iter().map(Vec::as_slice))).unwrap();
+        assert_eq!(file.size().unwrap(), 9 + whole.len() as u64);
+        assert_eq!(file.read_at(9, whole.len()).unwrap(), whole);
+    });
+}
+
+#[test]
+fn a_filled_file_has_its_bytes_and_no_more_and_takes_small_writes_afterwards() {
+    on_both(|disk| {
+        let _guard = disk.lock().unwrap();
+        for length in [0, 5, (1 << 20) - 1, 1 << 20, (3 << 20) + 4_097] {
+            let bytes = Vec::from_iter((0..=length).map(|at: usize| (at % 251) as u8));
+            let file = disk.create("f").unwrap();
+            file.fill(&bytes[1..]).and_then(|()| file.sync()).unwrap();
+            let read = disk.open("f").unwrap();
+            assert_eq!(read.size().unwrap(), length as u64);
+            assert!(read.read_at(0, length).unwrap() == bytes[1..], "{length} bytes");
+            file.write_at(3, b"x").unwrap();
+            assert_eq!(read.read_at(3, 1).unwrap(), b"x");
+        }
+    });
+}
+
+#[test]
 fn folders_are_listed_moved_and_removed() {
     on_both(|disk| {
         let _guard = disk.lock().unwrap();

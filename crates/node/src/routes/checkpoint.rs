@@ -78,7 +78,7 @@ async fn on_disk(
 async fn write_part(node: &RoutesNode, number: usize, part: Vec<u8>) -> Result<()> {
     let write = move |disk: &dyn Disk| {
         let file = disk.create(&format!("{UNFINISHED}/{number}"))?;
-        file.write_at(0, &part).and_then(|()| file.sync())
+        file.fill(&part).and_then(|()| file.sync())
     };
     on_disk(node, write).await
 }

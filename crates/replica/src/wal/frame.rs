@@ -23,9 +23,8 @@ use crate::{DiskFile, GroupId, NodeId, format4};
 
 const MAGIC: [u8; 8] = *b"cnvywal2";
 const HEADER_BYTES: usize = 32;
-/// Commands are gathered into writes of about this size. Larger ones are written uncopied.
-const WRITE_BYTES: usize = 256 << 10;
-const PAGE_BYTES: u64 = 4 << 10;
+const PAGE_BYTES: usize = 4 << 10;
+static PADDING: [u8; HEADER_BYTES + PAGE_BYTES] = [0; _];
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Record {
@@ -101,32 +100,18 @@ impl Segment {
         }
         let table = postcard::to_stdvec(&records).map_err(io::Error::other)?;
         let header = self.header(MAGIC, offset, table.len() as u64, xxh3_64(&table));
-        let gathered_bytes = commands.iter().map(Bytes::len).sum::<usize>().min(WRITE_BYTES);
-        let padding_bytes = HEADER_BYTES + PAGE_BYTES as usize;
-        let mut buffer =
-            Vec::with_capacity(HEADER_BYTES + table.len() + gathered_bytes + padding_bytes);
-        buffer.extend_from_slice(&header);
-        buffer.extend_from_slice(&table);
-        let mut end = offset + buffer.len() as u64;
+        let mut pieces = vec![&header[..], &table];
+        let mut end = offset + (HEADER_BYTES + table.len()) as u64;
         let mut placed = Vec::with_capacity(records.len());
-        for (record, command) in records.into_iter().zip(commands) {
+        for (record, command) in records.into_iter().zip(&commands) {
             placed.push((record, end));
-            if buffer.len() + command.len() > WRITE_BYTES {
-                self.file.write_at(end - buffer.len() as u64, &buffer)?;
-                buffer.clear();
-            }
-            if command.len() > WRITE_BYTES {
-                self.file.write_at(end, &command)?;
-            } else {
-                buffer.extend_from_slice(&command);
-            }
+            pieces.push(command);
             end += command.len() as u64;
         }
         // To write over part of a page that has left the cache, the system would first read it.
-        let page_end = (end + HEADER_BYTES as u64).next_multiple_of(PAGE_BYTES);
-        let start = end - buffer.len() as u64;
-        buffer.resize((page_end.min(self.reused_bytes).max(end) - start) as usize, 0);
-        self.file.write_at(start, &buffer)?;
+        let page_end = (end + HEADER_BYTES as u64).next_multiple_of(PAGE_BYTES as u64);
+        pieces.push(&PADDING[..page_end.min(self.reused_bytes).saturating_sub(end) as usize]);
+        self.file.write_pieces_at(offset, &pieces)?;
         self.file.sync()?;
         self.file.write_at(end, &self.header(MAGIC, end, 0, 0))?;
         Ok(Frame { records: placed, end })

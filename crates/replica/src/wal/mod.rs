@@ -275,6 +275,10 @@ impl Wal {
             drop(state);
             return done(Err(io::Error::other("the log is closed")));
         }
+        if self.is_settled(&state) {
+            drop(state);
+            return done(self.failure.check());
+        }
         state.waiting.push(Box::new(done));
         let idle = !std::mem::replace(&mut state.writing, true);
         drop(state);

@@ -138,6 +138,15 @@ impl Wal {
         });
     }
 
+    /// Whether a sync would have nothing to do, so that no thread need wake for it. A simulated disk
+    /// takes its time even then, or a slow one would look prompt between two writes.
+    pub(super) fn is_settled(&self, state: &State) -> bool {
+        let is_idle = !state.writing && state.queue.is_empty();
+        is_idle
+            && self.disk.simulated_delay().is_none()
+            && self.writer.try_lock().is_some_and(|it| !it.needs_segment(self.limits.segment_bytes))
+    }
+
     fn next_batch(&self) -> Option<Batch> {
         let needs_segment = self.writer.lock().needs_segment(self.limits.segment_bytes);
         let mut state = self.state.lock();
