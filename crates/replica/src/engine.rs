@@ -3,6 +3,9 @@
 //! Proposals and arriving messages change their group at once, and wake the loop. Each turn then
 //! gathers what the groups have to say and to store. So all groups share one envelope to each peer,
 //! one fsync and one timer, and the cost of replication follows the turns, not the entries.
+//!
+//! A packet or a wake-up costs more than what it carries. So heartbeats leave with bulk when there is
+//! any, and their answers with those that wait for the disk.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -16,6 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::group::Message;
+use crate::group_commit::GroupCommit;
 use crate::{GroupId, NodeId, REST_PERIOD, Replica, Store, Timing};
 
 pub(crate) struct Engine {
@@ -29,6 +33,8 @@ pub(crate) struct Engine {
     pub wake: Arc<Notify>,
     /// The same, after a proposal, a message or a sync. Only the groups that have had one are visited.
     pub nudge: Arc<Notify>,
+    /// Whether bulk has been proposed since the last turn.
+    pub has_bulk: Arc<AtomicBool>,
     /// Whether other voters should stand first.
     pub is_reluctant: AtomicBool,
     /// Whether the groups that are led here may rest.
@@ -39,6 +45,15 @@ pub(crate) struct Engine {
 
 /// What one turn has for one peer, and a replica that can send it.
 type Envelopes = BTreeMap<NodeId, (Arc<Replica>, Address, Vec<Message>)>;
+
+/// What one turn leaves to the next.
+#[derive(Default)]
+struct Pending {
+    /// The number of the latest sync that has begun.
+    syncs: u64,
+    commit: GroupCommit,
+    envelopes: Envelopes,
+}
 
 impl Engine {
     pub fn new(store: Arc<Store>, network: Arc<dyn Network>, timing: Timing) -> Self {
@@ -51,6 +66,7 @@ impl Engine {
             replicas,
             wake,
             nudge,
+            has_bulk: Arc::default(),
             is_reluctant,
             may_rest,
             synced,
@@ -62,8 +78,8 @@ impl Engine {
     }
 
     pub async fn run(self: Arc<Self>) {
-        let (mut next_tick, mut syncs) = (Instant::now(), 0);
-        let mut rest_ends = next_tick;
+        let (mut next_tick, mut pending) = (Instant::now(), Pending::default());
+        let (mut rest_ends, mut rides_from) = (next_tick, next_tick);
         let mut timer = pin!(sleep_until(next_tick));
         // Of all groups. A turn that visits only some can bring an election nearer, but not put one off.
         let (mut due, mut is_still) = (None, false);
@@ -79,8 +95,13 @@ impl Engine {
             let now = Instant::now();
             let slack = *self.slack.lock();
             let timing = self.timing.with_slack(slack);
-            let late = now.checked_duration_since(next_tick);
-            if late.is_some() {
+            // Bulk comes about once a heartbeat. The timer gives the next a moment, or it would always win.
+            let gap_max = timing.heartbeat + self.timing.stagger / 4;
+            let mut late = now.checked_duration_since(next_tick);
+            if self.has_bulk.swap(false, Ordering::Relaxed) && now >= rides_from {
+                late.get_or_insert_default();
+                (next_tick, rides_from) = (now + gap_max, now + timing.heartbeat * 3 / 4);
+            } else if late.is_some() {
                 next_tick = now + timing.heartbeat;
             }
             let tick = late.map(|late| late.saturating_sub(self.timing.stagger));
@@ -88,13 +109,14 @@ impl Engine {
             if is_rest_over {
                 rest_ends = self.store.next_multiple(REST_PERIOD);
             }
-            let visits_all = !is_nudge || now >= timer.deadline();
+            let visits_all = !is_nudge || tick.is_some() || now >= timer.deadline();
             let (soonest, are_still) =
-                self.turn(&mut syncs, tick, slack, is_rest_over, visits_all, now);
+                self.turn(&mut pending, tick, slack, is_rest_over, visits_all, now);
             due = soonest.into_iter().chain(due.filter(|_| !visits_all)).min();
             is_still = are_still && (is_still || visits_all);
-            next_tick = if is_still { rest_ends } else { next_tick.min(now + timing.heartbeat) };
-            let due = due.into_iter().fold(next_tick.min(rest_ends), Instant::min);
+            next_tick = if is_still { rest_ends } else { next_tick.min(now + gap_max) };
+            let dues = due.into_iter().chain(pending.commit.due());
+            let due = dues.fold(next_tick.min(rest_ends), Instant::min);
             if due != timer.deadline() {
                 timer.as_mut().reset(due);
             }
@@ -105,7 +127,7 @@ impl Engine {
     /// election is due, and whether every group can do without ticks, of those that it has visited.
     fn turn(
         &self,
-        syncs: &mut u64,
+        pending: &mut Pending,
         tick: Option<Duration>,
         slack: Duration,
         is_rest_over: bool,
@@ -116,7 +138,7 @@ impl Engine {
         let replicas = Vec::from_iter(self.replicas.lock().values().cloned());
         let (synced, is_reluctant) =
             (self.synced.load(Ordering::Acquire), self.is_reluctant.load(Ordering::Relaxed));
-        let (mut envelopes, mut needs_sync, mut dues) = (Envelopes::new(), false, Vec::new());
+        let (Pending { syncs, commit, envelopes }, mut dues) = (pending, Vec::new());
         for replica in &replicas {
             let mut group = replica.group.lock();
             // Under the lock, since a replica's log may be deleted as soon as it has stopped.
@@ -136,7 +158,9 @@ impl Engine {
             replica.publish(&mut group, now);
             is_still &= group.is_still();
             drop(group);
-            needs_sync |= output.needs_sync;
+            if output.needs_sync {
+                commit.need(output.bulk_of, now);
+            }
             if replica.is_withdrawn() {
                 output.messages.clear();
             }
@@ -148,11 +172,16 @@ impl Engine {
                 replica.start_errand(node, address, errand);
             }
         }
-        if needs_sync {
+        if commit.take_due(now) {
             *syncs += 1;
             self.start_sync(*syncs);
         }
-        for (node, (replica, address, messages)) in envelopes {
+        // A sync that hangs must not be taken for silence, so nothing waits past a tick.
+        let may_wait = tick.is_none() && (commit.due().is_some() || synced < *syncs);
+        let leaves = |_: &NodeId, (_, _, messages): &mut (_, _, Vec<Message>)| {
+            !may_wait || !messages.iter().all(Message::is_routine_answer)
+        };
+        for (node, (replica, address, messages)) in envelopes.extract_if(.., leaves) {
             if !replica.context.caller.tell((node, &address), messages) {
                 replicas.iter().for_each(|it| it.group.lock().note_unreachable(node, now));
             }

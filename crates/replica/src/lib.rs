@@ -22,6 +22,8 @@ mod api;
 mod applier;
 mod backup;
 mod catching_up;
+#[cfg(target_os = "linux")]
+mod direct;
 mod disk;
 mod engine;
 mod entry;
@@ -30,6 +32,7 @@ mod failure;
 mod files;
 mod format4;
 mod group;
+mod group_commit;
 mod host;
 mod incarnations;
 mod manifest;

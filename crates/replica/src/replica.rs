@@ -46,6 +46,7 @@ pub(crate) struct Context {
     /// Wakes the engine.
     pub wake: Arc<Notify>,
     pub nudge: Arc<Notify>,
+    has_bulk: Arc<AtomicBool>,
     tasks: TaskTracker,
     /// How often the operator has vouched for the disk.
     pub trust: Arc<AtomicU64>,
@@ -68,6 +69,7 @@ impl Context {
             stop,
             wake: engine.wake.clone(),
             nudge: engine.nudge.clone(),
+            has_bulk: engine.has_bulk.clone(),
             tasks: TaskTracker::new(),
             trust,
         }))
@@ -249,8 +251,11 @@ impl Replica {
             self.proposed_bytes.try_acquire_many(command.len().min(PROPOSED_BYTES_MAX) as u32)
         };
         let _room = room.map_err(|_| ProposeError::Busy)?;
-        let reply =
-            self.ask(|group, now| group.propose(Payload::Command(command), is_urgent, now))?;
+        let reply = self.ask(|group, now| {
+            let reply = group.propose(Payload::Command(command), is_urgent, now)?;
+            self.context.has_bulk.fetch_or(!is_urgent, Ordering::Relaxed);
+            Ok(reply)
+        })?;
         let reply = self.context.stop.run_until_cancelled(reply).await;
         reply.and_then(Result::ok).ok_or(ProposeError::Unknown)
     }

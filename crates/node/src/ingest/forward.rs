@@ -15,10 +15,10 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::interval::{Interval, LONGEST};
+use super::interval::{Interval, LOADED, LONGEST, SHORTEST};
 use super::queue::{Batch, Outcome, Part, Queue, Wave};
 use super::search::{PATIENCE, call_leader};
-use super::{Append, IngestNode, Terms};
+use super::{Append, IngestNode, Terms, leader};
 use crate::rpc::{Call, Fault, Result};
 use crate::topology::{CONTROL, Standing, View};
 
@@ -71,7 +71,12 @@ impl Forwarder {
 pub async fn run(node: Arc<IngestNode>, is_light: bool) {
     let (node, forwarder) = (&*node, &node.forwarder);
     let start = |wave: Wave| {
-        let wait_max = forwarder.interval(node) / 2 * u32::from(!wave.is_urgent);
+        // One that leaves between the round times waits for them at its leaders, or those would fall out of step.
+        let interval = match forwarder.interval(node) {
+            LOADED if !wave.has_waited => SHORTEST,
+            interval => interval,
+        };
+        let wait_max = interval / 2 * u32::from(!wave.is_urgent);
         if !wave.is_urgent {
             forwarder.interval.lock().load.note_wave(wave.fixes(), wave.callers, Instant::now());
         }
@@ -153,10 +158,17 @@ async fn send(node: &IngestNode, to: Option<NodeId>, batches: Vec<Batch>, terms:
         let view = node.view()?;
         let member = to.and_then(|id| view.topology.nodes.get(&id));
         let address = &member.ok_or(Fault::Elsewhere(None))?.address;
-        let ((call, body), none_silent) = (Append::of(&batches, terms), BTreeSet::new());
+        let append = async {
+            if to == Some(node.id) {
+                let parts = batches.iter().map(Batch::to_part).collect();
+                return Ok(leader::append(node, parts, terms.wait_max, terms.is_light).await);
+            }
+            let (call, body) = Append::of(&batches, terms);
+            node.call_holder(address, &BTreeSet::new(), &call, &body).await
+        };
         let outcomes = tokio::select! {
             biased;
-            reply = node.call_holder(address, &none_silent, &call, &body) => reply?,
+            reply = append => reply?,
             () = leaders_moved(node, &logs, to) => Err(Fault::Unreachable(address.clone()))?,
         };
         node.forwarder.interval.lock().note_answer(sent.elapsed());

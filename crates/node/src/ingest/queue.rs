@@ -3,6 +3,7 @@
 //! One task takes all the batches at once, as a *wave*. A caller is woken once, when the last of
 //! its shards has answered. The gateways' admission windows bound what waits here.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -85,6 +86,23 @@ impl Batch {
         self.parts().for_each(|fixes| bytes.extend_from_slice(fixes.as_bytes()));
     }
 
+    /// Its rows in one piece. A lone part's are not copied.
+    pub fn joined(&self) -> Cow<'_, FixBatch> {
+        if let [(part, _)] = &self.0[..] {
+            return Cow::Borrowed(&part.fixes);
+        }
+        let mut joined = FixBatch::default();
+        joined.reserve(self.bytes());
+        self.parts().for_each(|fixes| joined.append(fixes));
+        Cow::Owned(joined)
+    }
+
+    /// What its leader gets, if that is this node.
+    pub fn to_part(&self) -> Part {
+        let fixes = self.joined().into_owned();
+        Part { shard: self.shard(), fixes, ticket: None, runs: self.runs() }
+    }
+
     /// Whether some part is another node's. Only a node's own clients hold its tickets.
     pub fn has_come_by_call(&self) -> bool {
         self.0.iter().any(|(part, _)| part.ticket.is_none())
@@ -106,6 +124,8 @@ pub struct Wave {
     pub batches: BTreeMap<usize, Batch>,
     pub callers: usize,
     pub is_urgent: bool,
+    /// Whether its first caller was to wait for others.
+    pub has_waited: bool,
     due: Option<Instant>,
 }
 
@@ -137,6 +157,7 @@ impl Queue {
         }
         wave.callers += 1;
         wave.is_urgent |= due.is_none();
+        wave.has_waited |= wave.callers == 1 && due > Some(Instant::now());
         let due = due.unwrap_or_else(Instant::now);
         if wave.due.is_none_or(|known| due < known) {
             wave.due = Some(due);

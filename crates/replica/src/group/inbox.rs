@@ -113,6 +113,7 @@ impl Group {
         }
         if matches!(kind, MsgAppend | MsgHeartbeat) && term == self.raft.term {
             self.cluster_committed = self.cluster_committed.max(sender.committed);
+            self.is_sent_bulk = sender.is_bulk;
             self.note_awaited(sender.awaited, now);
             (self.is_resting, self.leaders_slack) = (sender.is_resting, sender.slack);
             match sender.in_touch && !is_shunned {

@@ -42,6 +42,8 @@ pub(crate) struct Sender {
     pub in_touch: bool,
     /// From a leader: its commit index, once that is in its own term. Otherwise 0.
     pub committed: u64,
+    /// From a leader: whether all that it has yet to commit is bulk, whose sync may wait for more.
+    pub is_bulk: bool,
     pub current: bool,
     pub is_resting: bool,
     /// From a leader: how much longer a silence its heartbeats are paced for.
@@ -106,6 +108,15 @@ impl Message {
             context: message.context,
             entries: entries.expect("commands on disk go as errands"),
         }
+    }
+
+    pub(super) fn is(&self, kind: MessageType) -> bool {
+        KINDS.get(usize::from(self.kind)) == Some(&kind)
+    }
+
+    /// Whether it only shows that a follower is there. No read waits for it.
+    pub fn is_routine_answer(&self) -> bool {
+        self.is(MessageType::MsgHeartbeatResponse) && !self.reject && self.context.is_empty()
     }
 
     pub(super) fn into_raft(self, from: NodeId, to: NodeId) -> Option<eraftpb::Message> {

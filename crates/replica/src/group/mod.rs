@@ -76,6 +76,8 @@ pub(crate) struct Group {
     timing: Timing,
     slack: Duration,
     leaders_slack: Duration,
+    /// Whether the leader's last message was of [bulk](Sender::is_bulk).
+    is_sent_bulk: bool,
     store: Arc<Store>,
     raft: Raft<Storage>,
     /// `None` while the replica recovers, and takes no part.
@@ -139,6 +141,7 @@ impl Group {
             timing,
             slack: Duration::ZERO,
             leaders_slack: Duration::ZERO,
+            is_sent_bulk: false,
             store,
             floor: None,
             is_installing: false,

@@ -36,6 +36,8 @@ pub(crate) struct Output {
     pub errands: Vec<(NodeId, Address, Errand)>,
     /// Whether the log must be synced, under the number that `flush` was given.
     pub needs_sync: bool,
+    /// The leader, if that sync is only for its bulk.
+    pub bulk_of: Option<NodeId>,
 }
 
 fn is_promise(message: &eraftpb::Message, synced_term: u64) -> bool {
@@ -60,6 +62,9 @@ impl Group {
         if output.needs_sync {
             let (term, last) = (self.raft.term, self.last());
             self.writes.push_back(Write { sync: next_sync, term, last, held: Vec::new() });
+            let is_bulk =
+                if self.is_leader() { self.requests.are_bulk() } else { self.is_sent_bulk };
+            output.bulk_of = node_id(self.raft.leader_id).filter(|_| is_bulk);
         }
         for message in self.raft.msgs.drain(..) {
             match self.writes.back_mut().filter(|_| is_promise(&message, self.synced_term)) {
@@ -69,7 +74,7 @@ impl Group {
         }
         if !ready.is_empty() {
             let sender = self.introduce(now);
-            ready.into_iter().for_each(|message| self.route(message, sender, &mut output));
+            ready.into_iter().for_each(|message| self.route(message, sender, now, &mut output));
         }
         output
     }
@@ -80,6 +85,7 @@ impl Group {
             roll_digest: self.store.incarnations.digest(self.id),
             in_touch: self.is_leader() && self.is_in_touch(now),
             committed: self.cluster_committed(),
+            is_bulk: self.requests.are_bulk(),
             current: self.current,
             is_resting: self.is_resting,
             slack: self.slack,
@@ -89,7 +95,13 @@ impl Group {
         }
     }
 
-    fn route(&mut self, mut message: eraftpb::Message, sender: Sender, output: &mut Output) {
+    fn route(
+        &mut self,
+        mut message: eraftpb::Message,
+        sender: Sender,
+        now: Instant,
+        output: &mut Output,
+    ) {
         let state = self.raft.prs().get(message.to).map(|progress| progress.state);
         let is_outdated = message.term != self.raft.term;
         let Some((node, peer)) =
@@ -109,6 +121,16 @@ impl Group {
                 return output.errands.push((node, address, errand));
             }
             MsgHeartbeat => {
+                // An append says all that a heartbeat does. But its answer waits for the disk, so a
+                // follower that has not answered the last one gets both.
+                let is_append = |(to, _, it): &(_, _, Message)| *to == node && it.is(MsgAppend);
+                if message.context.is_empty()
+                    && state == Some(ProgressState::Replicate)
+                    && peer.answered.is_some_and(|at| now < at + self.timing.heartbeat * 3 / 2)
+                    && output.messages.iter().any(is_append)
+                {
+                    return;
+                }
                 let progress = self.raft.prs().get(message.to);
                 message.commit = message.commit.min(progress.map_or(0, |it| it.matched));
             }

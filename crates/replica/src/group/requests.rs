@@ -37,6 +37,11 @@ impl Requests {
         self.reads.clear();
         self.urgent.clear();
     }
+
+    /// Whether proposals are under way, and none is urgent.
+    pub fn are_bulk(&self) -> bool {
+        self.urgent.is_empty() && !self.proposals.is_empty()
+    }
 }
 
 impl Group {

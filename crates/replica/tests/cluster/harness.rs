@@ -38,7 +38,7 @@ pub fn each_seed(story: impl AsyncFn(u64)) {
     }
 }
 
-struct Served(Arc<Host>);
+struct Served(Arc<Host>, Arc<AtomicU64>);
 
 #[async_trait]
 impl Handler for Served {
@@ -47,6 +47,7 @@ impl Handler for Served {
     }
 
     fn hear(&self, head: Bytes, body: Bytes) {
+        self.1.fetch_add(1, Ordering::Relaxed);
         self.0.hear(head, body);
     }
 }
@@ -65,6 +66,8 @@ pub struct Cluster {
     pub history: Arc<History>,
     /// Other groups on the same hosts, which start and crash with this one.
     pub siblings: Vec<Arc<Cluster>>,
+    /// How many notes the hosts have heard.
+    pub notes: Arc<AtomicU64>,
     founders: Members,
     processes: Mutex<Vec<Option<Process>>>,
     ids: Mutex<Vec<NodeId>>,
@@ -87,6 +90,7 @@ impl Cluster {
                 disks: disks.clone(),
                 history: Arc::default(),
                 siblings,
+                notes: Arc::default(),
                 founders: (0..founders).map(|node| (node as NodeId, address(node))).collect(),
                 processes: Mutex::new(vec![None; nodes]),
                 ids: Mutex::new(vec![0; nodes]),
@@ -108,7 +112,7 @@ impl Cluster {
         self.ids.lock()[node] = store.node_id();
         let address = address(node);
         let host = Host::new(store, address.clone(), self.net.attach(&address), Timing::default());
-        self.net.serve(&address, Arc::new(Served(host.clone())));
+        self.net.serve(&address, Arc::new(Served(host.clone(), self.notes.clone())));
         for sibling in &self.siblings {
             sibling.ids.lock()[node] = self.id(node);
             sibling.start_replica(node, host.clone()).await;
@@ -139,7 +143,7 @@ impl Cluster {
     /// Has the address of a node that is down lead to another.
     pub fn misdirect(&self, from: usize, to: usize) {
         self.net.attach(&address(from));
-        self.net.serve(&address(from), Arc::new(Served(self.process(to).host)));
+        self.net.serve(&address(from), Arc::new(Served(self.process(to).host, self.notes.clone())));
     }
 
     pub async fn restart(&self, node: usize) {

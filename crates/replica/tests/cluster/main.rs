@@ -13,4 +13,5 @@ mod random_faults;
 mod snapshots;
 mod survivors;
 mod twins;
+mod waves;
 mod witnesses;
