@@ -230,7 +230,8 @@ impl Coordinator<'_> {
         }
         let view = self.node.view()?;
         let avoid = self.avoided(&view.topology, suspicion);
-        let findings = survey::take(self.node, &view.topology, slice, &avoid).await;
+        let given_up = Some((self.term, self.runs));
+        let findings = survey::take(self.node, &view.topology, slice, &avoid, given_up).await;
         if let Some(to) = findings.ahead_at {
             self.control.propose(&Command::Rejoin { from: slice, to }, &[]).await?;
             tracing::warn!(from = slice, to, "the control log was behind the shards");

@@ -172,7 +172,8 @@ async fn detect(
             .ok_or_else(superseded)?
     };
     let began = Instant::now();
-    let findings = survey::take(node, &view.topology, slice, &[silent.clone()].into()).await;
+    let avoid = [silent.clone()].into();
+    let findings = survey::take(node, &view.topology, slice, &avoid, None).await;
     let findings = findings.whole(&view.topology)?;
     if !findings.all_at(slice) {
         return Err(superseded());

@@ -20,6 +20,9 @@ use super::task::{Done, Stage};
 pub use crate::base::run::{Run, superseded};
 use crate::rpc::Result;
 
+/// The term and number of a coordinator's attempt.
+pub type AttemptId = (u64, u64);
+
 #[derive(Default)]
 pub struct Desk {
     run: Run,
@@ -92,6 +95,17 @@ impl Mailbox {
 
     pub fn latest_layout(&self) -> Option<Arc<Layout>> {
         self.desks.lock().values().find_map(|desk| desk.layout.clone())
+    }
+
+    /// An annex drops one attempt's parts when another's come. So an attempt that has been given up, and
+    /// still waits for an annex's leader, must not store beside the hedge that takes its place.
+    pub fn stop_storing(&self, given_up: AttemptId) {
+        if let Some(Desk { run, steps, .. }) = self.desks.lock().get(&None)
+            && (run.term, run.number) <= given_up
+            && let Some((stop, _)) = steps.get(&Stage::Store)
+        {
+            stop.cancel();
+        }
     }
 
     /// The coordinator's latest attempt at a slice, if this node has a part in it.
