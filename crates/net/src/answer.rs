@@ -2,7 +2,7 @@
 //!
 //! Whenever bytes arrive and nothing goes back within a tick, it sends a ping. So a caller whose own
 //! pings are stuck behind a large call on a slow link still hears that the call is getting through.
-//! Whole notes get no ping while anything has lately gone back, which halves the packets of a busy log.
+//! Whole calls and notes get none while anything has lately gone back. A caller that waits long pings.
 
 use std::collections::HashMap;
 use std::io;
@@ -89,9 +89,9 @@ async fn serve_connection(
     handler: Arc<dyn Handler>,
 ) -> io::Result<()> {
     let (reader, writer) = tokio::io::split(stream);
-    let (outbox, running, reads_at_note, reads_at_other) = Default::default();
+    let (outbox, running, reads_at_message, reads_at_other) = Default::default();
     let session =
-        Arc::new(Session { handler, outbox, running, meter, reads_at_note, reads_at_other });
+        Arc::new(Session { handler, outbox, running, meter, reads_at_message, reads_at_other });
     let _abort = AbortCalls(&session);
     tokio::select! {
         biased;
@@ -106,8 +106,8 @@ struct Session {
     outbox: Outbox,
     running: Mutex<HashMap<CallId, AbortHandle>>,
     meter: Arc<Meter>,
-    /// The meter's count of reads when the last note was whole.
-    reads_at_note: AtomicU64,
+    /// The meter's count of reads when the last call or note was whole.
+    reads_at_message: AtomicU64,
     /// Likewise for the last frame of any other kind.
     reads_at_other: AtomicU64,
 }
@@ -126,8 +126,8 @@ impl Session {
         let mut inbox = Inbox::default();
         loop {
             let frame = inbox.read(&mut reader).await?;
-            let is_note = frame.kind == Kind::Note;
-            let mark = if is_note { &self.reads_at_note } else { &self.reads_at_other };
+            let is_message = matches!(frame.kind, Kind::Call | Kind::Note);
+            let mark = if is_message { &self.reads_at_message } else { &self.reads_at_other };
             mark.store(self.meter.reads.load(Relaxed), Relaxed);
             match frame.kind {
                 Kind::Call => self.start(frame)?,
@@ -168,9 +168,9 @@ impl Session {
                 is_trusted = now < trusted_until;
             }
             let acknowledged = meter.reads_at_write.load(Relaxed);
-            let are_whole_notes = self.reads_at_note.load(Relaxed) == reads
+            let are_whole_messages = self.reads_at_message.load(Relaxed) == reads
                 && self.reads_at_other.load(Relaxed) <= acknowledged;
-            if reads == acknowledged || (are_whole_notes && is_trusted) {
+            if reads == acknowledged || (are_whole_messages && is_trusted) {
                 ping_due.set(None);
             } else if ping_due.is_none() {
                 ping_due.set(Some(shared.next_tick()));

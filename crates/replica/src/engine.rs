@@ -176,8 +176,8 @@ impl Engine {
             *syncs += 1;
             self.start_sync(*syncs);
         }
-        // A sync that hangs must not be taken for silence, so nothing waits past a tick.
-        let may_wait = tick.is_none() && (commit.due().is_some() || synced < *syncs);
+        // A sync that hangs must not be taken for silence, so nothing waits past a tick, or without ticks.
+        let may_wait = tick.is_none() && !is_still && (commit.due().is_some() || synced < *syncs);
         let leaves = |_: &NodeId, (_, _, messages): &mut (_, _, Vec<Message>)| {
             !may_wait || !messages.iter().all(Message::is_routine_answer)
         };
