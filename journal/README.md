@@ -46,8 +46,8 @@ found it, its cause, the fix and what that cost.
 | [route-stuck-trackers](route-stuck-trackers.md) | Telling stuck coordinates from real halts. |
 | [route-scoring-in-the-cluster](route-scoring-in-the-cluster.md) | Sharing one model between shards, with the same events after a failover. |
 | [pace-between-fixes](pace-between-fixes.md) | Timing slow and late trackers by their fixes; editions of the rules. |
-| [cheaper-routes](cheaper-routes.md) | Packed states, tiles in one block, and what is left of a look's cost. |
-| [routes-for-the-whole-fleet](routes-for-the-whole-fleet.md) | Quotas and partitions of the model, weighed against planted anomalies. Changing its bound, and guarded vehicles. |
+| [cheaper-routes](cheaper-routes.md) | Packed states, short cuts for trips without company, and what is left of a look's cost. |
+| [routes-for-the-whole-fleet](routes-for-the-whole-fleet.md) | Quotas and partitions of the model, weighed against planted anomalies. Changing its bound, guarded vehicles, and forgetting by area. |
 | [route-coverage](route-coverage.md) | Scoring two million vehicles. Its figures are of the first model. |
 
 ## Running a slice

@@ -93,12 +93,23 @@ A full model forgot the rare roads everywhere, and so [raised false alerts](bugs
 | 320 MiB | rare roads | 58% | 55% | 13.8% | 5% |
 | 320 MiB | **districts** | 19% | 32% | 0.14% | 78% |
 
+A large fleet fills the model through its turns. With 50,000 vehicles in 194 km (8M at a 160th), seed 33, and the trips from five to nine hours:
+
+| bound, scaled up | forgets | scorable at nine hours | odd trips found | usual trips flagged | alerts that are true |
+|---|---|---|---|---|---|
+| ample, with the same quota | nothing | 50% | 36% | 0.30% | 60% |
+| 960 MiB | rare roads | 36% | 27% | 1.97% | 16% |
+| 960 MiB | **districts** | 16% | 21% | 0.17% | 65% |
+
+So the false alerts that remain are not from forgetting. Most are on roads that trips had driven before, unrecorded. The share that can be scored falls slowly while the model is full, since the kept districts go on growing.
+
 The price is coverage: a model that is far too small finds fewer odd trips. Before, it found them among twenty times as many false alerts.
 
 - **The order is by trips for each byte, and not by a hash.** A fixed order would drop a small fleet's only depot as readily as a field.
 - **Dropping the tiles is not enough.** A usual road that leads into a dropped district would be a detour at its edge, for every trip. So the model remembers what it gave up, and a verdict there is empty.
   For the same reason a district that is learned again stays unjudged for its first days. Days count only if the model learned on them, so an idle cluster does not end that time.
 - **Trips from a district that was given up are still recorded,** so that the kept districts know all who drive in them.
+- **Not done:** the quota still gives turns to districts that were given up, which wastes those turns.
 - A lesson names its rules, and those of 0.6.1 still thin the model out, since copies replay them from different checkpoints. The first new lesson changes that.
 
 ## The aim's table, as it stands
