@@ -1,6 +1,6 @@
 # N454: a revocation of many tokens is answered before the journals have it
 
-State: open
+State: fixed
 
 **Found by** an independent tester (a model).
 
@@ -8,8 +8,8 @@ State: open
 
 **Cause.** A revocation waits at most 250 ms for the journals, which sync one file for each token. No log records what they still lack.
 
-**Fix.** None has been tried, for lack of time. Creating all the files before the first sync would narrow the gap. To close it, the control log must record what the journals are owed, as a catalog does for erasures.
+**Fix.** The answer waits for most disks, and for the store while that takes more. A disk syncs its folder once for any number of entries: see [one set of orders](../one-set-of-orders.md).
 
-**Test.** `tests/known-bugs/open/N454-*.py`, an expected failure.
+**Tests.** `tests/known-bugs/cluster/fixed/N454-*.py`, and the end of each run in `simulation/compaction/going_back.rs`.
 
-**Cost.** None.
+**Cost.** A revocation that too few disks take is in force, but gets 503.

@@ -128,12 +128,6 @@ impl JournalEntry {
 /// The journals of one log, in all timelines.
 pub type Journal = BTreeSet<(Timeline, JournalEntry)>;
 
-/// Whether the journal has all that a timeline erased after a backup, which had erasures up to `bound_ms`.
-pub fn has_all_since(journal: &Journal, timeline: Timeline, bound_ms: Millis) -> bool {
-    let [first, last] = [Millis::MIN, bound_ms].map(|it| (timeline, JournalEntry::Since(it)));
-    journal.range(first..=last).next().is_some()
-}
-
 /// What a timeline's lease in the store said, if it had one. It changes for as long as that runs.
 pub type Leases = BTreeMap<Timeline, Option<u64>>;
 
@@ -238,8 +232,7 @@ impl Catalog {
 
     /// What the journal of this log must have.
     pub fn journal_entries(&self) -> impl Iterator<Item = JournalEntry> {
-        let since = JournalEntry::Since(self.tombstones.unnamed_before_ms.unwrap_or(0));
-        self.erased.iter().copied().map(JournalEntry::Erased).chain([since])
+        self.erased.iter().copied().map(JournalEntry::Erased)
     }
 }
 
@@ -358,13 +351,6 @@ mod tests {
             ["", "notes", "ab.erased.x.1", "ab.retained.fixes.7.600"].map(JournalEntry::parse),
             [None; 4]
         );
-    }
-
-    #[test]
-    fn a_journal_that_began_after_an_erasure_does_not_vouch_for_an_earlier_backup() {
-        let journal = Journal::from([(1, JournalEntry::Since(50)), (2, JournalEntry::Owner)]);
-        let cases = [(1, 49), (1, 50), (2, 50)];
-        assert_eq!(cases.map(|(it, ms)| has_all_since(&journal, it, ms)), [false, true, false]);
     }
 
     #[test]

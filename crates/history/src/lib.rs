@@ -13,6 +13,7 @@ mod catalog;
 mod index;
 mod journal;
 mod late;
+mod orders;
 mod plan;
 mod repeats;
 mod rewrite;
@@ -21,9 +22,12 @@ pub use catalog::{Catalog, Edit, Erasure, Kind, Segment, Span, cover, overlaps};
 pub use index::{Damage, Entry, Index};
 pub use journal::{
     Expiry, Fate, Fork, Journal, JournalEntry, Leases, Lineage, Record, Revocation, Statement,
-    Timeline, has_all_since,
+    Timeline,
 };
 pub use late::{BlockId, LATE_AGE_MS_MAX, Sieve, Tombstones, encode_late};
+pub use orders::{
+    AWAITS_STORE, Found, NOT_REPEATED, Note, Notes, Orders, authors, is_most, journal_of,
+};
 pub use plan::{Limits, Policy, Task, plan};
 pub use repeats::Repeats;
 pub use rewrite::{Filter, Rewriter};

@@ -158,6 +158,15 @@ impl Cluster {
             .await
     }
 
+    /// Likewise on three machines. A fourth is not started.
+    pub async fn found_with_history_and_a_spare(
+        seed: u64,
+        history_limits: HistoryLimits,
+        remote: Option<RemoteStore>,
+    ) -> Arc<Self> {
+        Self { history_limits, remote, ..Self::new(seed, 4, 1, usize::MAX) }.found_on(3).await
+    }
+
     fn new(seed: u64, machines: usize, nodes_each: usize, chunk_bytes: usize) -> Self {
         let server = |index| Server {
             address: format!("machine{}:{}", index % machines, 1 + index / machines),

@@ -281,12 +281,14 @@ impl Call for AppendEntries {
 
     async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<()> {
         let control = node.leading()?;
-        if !control.machine.state.lock().records.is_new(&self.0)? {
-            return Ok(());
+        let is_new = control.machine.state.lock().records.is_new(&self.0)?;
+        if is_new {
+            control.machine.state.lock().ledgers.admit(&self)?;
         }
-        control.machine.state.lock().ledgers.admit(&self)?;
-        super::revocations::write_down(node, &control, &self.0.changes).await;
-        control.propose(&Command::Change(self.0, Some(self.1)), &[]).await
+        let recording = super::revocations::write_down(node, &control, &self.0.changes)?;
+        let command = Command::Change(self.0, Some(self.1));
+        let change = async { if is_new { control.propose(&command, &[]).await } else { Ok(()) } };
+        super::revocations::after_journal(node, recording, change).await
     }
 }
 

@@ -1,9 +1,8 @@
 //! Keeps a token revoked when the control log goes back, by a restore or to a stale copy.
 //!
-//! Each revocation is also written to the [journal], as an erasure is.
+//! Each revocation is also written to the [journal](crate::history::keeper), as an erasure is.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Millis;
@@ -11,20 +10,14 @@ use convoy_history::{JournalEntry, Revocation};
 use convoy_service::{FOURTH_VERSION, Record, RecordChange};
 use jiff::Timestamp;
 use serde::Deserialize;
-use tokio::sync::oneshot;
-use tokio::time::timeout;
 
 use super::records::{ChangeRecords, Records};
 use super::{Command, ControlCopy, ControlNode};
-use crate::history::journal;
+use crate::history::keeper::Recording;
 pub use crate::history::logs::RevokeAgain;
 use crate::rpc::{Call, Result};
 use crate::topology::CONTROL;
 
-/// A silent node holds up a revocation no longer. The journals are written all the same.
-const JOURNAL_WAIT_MAX: Duration = Duration::from_millis(250);
-/// Likewise a silent store, which leaves the call time to be logged.
-const STORE_WAIT_MAX: Duration = Duration::from_secs(1);
 /// So many hex digits of a token's hash name it in the journal.
 const DIGITS: usize = 32;
 
@@ -34,9 +27,13 @@ struct Token {
 }
 
 /// Those that some changes make. Expired tokens are cleared away without a change of the head.
-fn among(changes: &[RecordChange], records: &Records) -> Vec<Revocation> {
-    if changes.iter().all(|it| it.key != Record::TOKENS_HEAD) {
-        return Vec::new();
+fn among(changes: &[RecordChange], records: &Records) -> Option<Vec<Revocation>> {
+    let removes_a_token =
+        |it: &RecordChange| it.value.is_none() && it.key.starts_with(Record::TOKEN_PREFIX);
+    if changes.iter().all(|it| it.key != Record::TOKENS_HEAD)
+        || !changes.iter().any(removes_a_token)
+    {
+        return None;
     }
     let revocation = |change: &RecordChange| {
         let hash = change.key.strip_prefix(Record::TOKEN_PREFIX)?;
@@ -48,34 +45,37 @@ fn among(changes: &[RecordChange], records: &Records) -> Vec<Revocation> {
             expires_ms: expires.map_or(Millis::MAX, |it| it.as_millisecond()),
         })
     };
-    changes.iter().filter(|it| it.value.is_none()).filter_map(revocation).collect()
+    Some(changes.iter().filter(|it| removes_a_token(it)).filter_map(revocation).collect())
 }
 
-/// It comes before the changes are logged, since a repeat of those is not looked at.
-pub(super) async fn write_down(
+/// Begins to journal the revocations among some changes, if they have any. A repeat of changes that have
+/// been made adds nothing, but waits as the first try did.
+pub(super) fn write_down(
     node: &ControlNode,
     control: &ControlCopy,
     changes: &[RecordChange],
-) {
+) -> Result<Option<Recording>> {
     let revoked = among(changes, &control.machine.state.lock().records);
     let charter = node.known_charter().ok().filter(|it| it.version() >= FOURTH_VERSION);
-    let Some(charter) = charter.filter(|_| !revoked.is_empty()) else { return };
+    let Some((revoked, charter)) = revoked.zip(charter) else { return Ok(None) };
     // No one clock can close a slice early.
     let passed_ms = charter.real_ms(charter.settings.close_of(*control.machine.published.borrow()));
-    let entries = Vec::from_iter(revoked.iter().copied().map(JournalEntry::Revoked));
-    let store = async {
-        for entry in entries {
-            journal::try_to_store(&node.histories, CONTROL, entry).await;
-        }
-    };
-    let (histories, (done, is_done)) = (node.histories.clone(), oneshot::channel());
-    node.spawn(async move {
-        if let Err(fault) = journal::spread_revocations(&histories, revoked, passed_ms).await {
-            tracing::warn!(%fault, "a restore may undo a token's revocation");
-        }
-        done.send(()).ok();
-    });
-    _ = tokio::join!(timeout(JOURNAL_WAIT_MAX, is_done), timeout(STORE_WAIT_MAX, store));
+    let entries = revoked.into_iter().map(JournalEntry::Revoked).collect();
+    Recording::begin(&node.histories, CONTROL, entries, Some(passed_ms)).map(Some)
+}
+
+/// Makes a change once the disks have its revocations, since the log will not know of them afterwards.
+/// Disks that fail do not keep a token valid, but the answer is then an error.
+pub(super) async fn after_journal(
+    node: &ControlNode,
+    recording: Option<Recording>,
+    change: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let Some(mut recording) = recording else { return change.await };
+    let journaled = recording.until_on_disks(&node.histories, CONTROL).await;
+    change.await?;
+    recording.until_in_store().await;
+    journaled
 }
 
 impl Call for RevokeAgain {
@@ -95,7 +95,6 @@ impl Call for RevokeAgain {
         tracing::warn!(tokens = changes.len(), "revoking again what the journals have");
         let (key, value) = (Record::TOKENS_HEAD.into(), Some("1".into()));
         changes.push(RecordChange { key, if_version: None, value });
-        write_down(node, &control, &changes).await;
         control.propose(&Command::Change(ChangeRecords::new(node, changes)?, None), &[]).await
     }
 }

@@ -9,13 +9,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Millis;
-use convoy_history::{Edit, Expiry, Fate, Journal, JournalEntry, Segment, Statement, Timeline};
+use convoy_history::{
+    Edit, Expiry, Fate, Journal, JournalEntry, Segment, Statement, Timeline, authors,
+};
 use convoy_replica::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::HistoryNode;
 use super::journal::Stored;
-use super::lineage::{Heir, authors};
+use super::lineage::Heir;
 use super::logs::{AskDue, NoteExpiry};
 use super::remote::{has, survey};
 use crate::rpc::{Call, Fault, Result};

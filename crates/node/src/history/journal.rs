@@ -1,38 +1,37 @@
-//! Where a log's journal is kept: beside each node's `data/`, and in the object store.
+//! Where the journal is kept: beside each node's `data/`, and in the object store.
 //!
-//! The catalog records every erasure, and the journal is a copy of that record which a restore does
-//! not take back. The control log's has the revoked tokens.
-//! [`super::lineage`] reads it. `journal/erasure-outlasts-a-restore.md` gives the reasons.
+//! It has the erasures and revocations, which a restore must not take back. The [`super::keeper`] copies
+//! them between these places. `journal/erasure-outlasts-a-restore.md` gives the reasons.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Millis;
-use convoy_history::{Catalog, Journal, JournalEntry, Revocation, Statement, Timeline};
-use convoy_replica::GroupId;
-use futures::TryStreamExt;
-use futures::future::join_all;
+use convoy_history::{Journal, JournalEntry, Note, Notes, Statement, Timeline};
+use convoy_net::Address;
+use convoy_replica::{Disk, GroupId};
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::HistoryNode;
 use super::bucket::{ask, is_listed, require};
-use super::read::{HEAD_START, holders};
-use super::remote::INTERVAL;
-use super::resume::{ASKED_AT_ONCE, ask_each};
-use super::{History, Job};
+use super::read::HEAD_START;
+use super::{History, HistoryNode};
 use crate::codec::{decode_stored, encode};
-use crate::rpc::{Call, Result, Tagged, unavailable};
-use crate::topology::CONTROL;
+use crate::rpc::{Call, Fault, Result, Tagged, unavailable};
+use crate::topology::{CONTROL, Standing};
 
 const ROOT: &str = "journal";
 const STATEMENT_VERSION: u8 = 1;
+/// An entry is an object of its own, and one order may revoke thousands of tokens.
+const PUTS_AT_ONCE: usize = 64;
 /// How often each copy of the control log shows in the store that its cluster runs.
 pub(super) const RENEWAL_PAUSE: Duration = Duration::from_secs(10);
 
@@ -41,110 +40,164 @@ pub(super) fn founded_as(node: &HistoryNode) -> Result<Timeline> {
     Timeline::from_str_radix(&node.known_charter()?.cluster, 16).map_err(unavailable)
 }
 
-/// It goes by the log's role, since a shard may have had another log at the time of a backup.
+/// The name of each log's folder begins with this.
+fn prefix(node: &HistoryNode) -> Result<String> {
+    Ok(format!("{ROOT}/{:016x}-", founded_as(node)?))
+}
+
 fn folder(node: &HistoryNode, group: GroupId) -> Result<String> {
-    Ok(format!("{ROOT}/{:016x}-{}", founded_as(node)?, node.view()?.topology.name(group)))
+    Ok(prefix(node)? + &node.view()?.topology.name(group))
 }
 
-async fn write_on_disk(
-    node: &HistoryNode,
-    group: GroupId,
-    entries: Vec<JournalEntry>,
-) -> Result<()> {
-    let own = node.view()?.cluster;
-    add_to_disk(node, group, entries.into_iter().map(|it| (own, it)).collect()).await
+/// Where a copy of the journal lies.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Place {
+    Disk(Address),
+    Store,
 }
 
-async fn add_to_disk(
-    node: &HistoryNode,
-    group: GroupId,
-    entries: Vec<(Timeline, JournalEntry)>,
-) -> Result<()> {
-    let folder = folder(node, group)?;
-    let write = node.env.disk.run(move |disk| {
-        [ROOT, &folder].into_iter().try_for_each(|path| disk.create_folder(path))?;
-        let present = disk.list(&folder)?;
-        for (timeline, entry) in entries {
-            let name = entry.file_name(timeline);
-            if present.binary_search(&name).is_err() {
-                if let JournalEntry::Since(_) = entry {
-                    disk.sync_folder(&folder)?;
-                }
-                match disk.create(&format!("{folder}/{name}")) {
-                    // Several logs may write the same entry at once.
-                    Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-                    file => file?.sync()?,
-                }
+impl Place {
+    pub(super) fn store(node: &HistoryNode) -> Option<Self> {
+        node.env.remote.as_ref().map(|_| Self::Store)
+    }
+
+    pub(super) fn is_down(&self, node: &HistoryNode) -> bool {
+        matches!(self, Self::Disk(address) if node.is_down(address))
+    }
+
+    pub(super) async fn read(&self, node: &HistoryNode) -> Result<Notes> {
+        match self {
+            Self::Disk(address) => call_soon(node, address, &ReadJournal).await,
+            Self::Store => {
+                let (objects, prefix) = (objects(node), prefix(node)?);
+                let all: Vec<_> = require(objects.list(Some(&ROOT.into())).try_collect()).await?;
+                Ok(all.iter().filter_map(|it| Note::parse(&prefix, it.location.as_ref())).collect())
             }
         }
-        disk.sync_folder(&folder)
-    });
-    write.await.map_err(|it: io::Error| unavailable(format!("cannot write to {ROOT}/: {it}")))
-}
+    }
 
-/// What each copy of a log does for the journal. Only shards have erasures.
-pub(super) async fn keep(node: &HistoryNode, history: &History) {
-    if history.group == CONTROL {
-        tokio::join!(renew_lease(node), copy_revocations(node, history));
-    } else if history.is_shard(node).is_ok_and(|is_shard| is_shard) {
-        mirror_on_disk(node, history).await;
+    /// Adds notes durably, those that vouch last. The store tells its `progress`. A disk also deletes the
+    /// revocations of tokens that expired before `passed_ms`.
+    pub(super) async fn write(
+        &self,
+        node: &HistoryNode,
+        notes: Notes,
+        passed_ms: Millis,
+        progress: &Notify,
+    ) -> Result<()> {
+        if let Self::Disk(address) = self {
+            return call_soon(node, address, &WriteJournal { notes, passed_ms }).await;
+        }
+        let (objects, prefix) = (objects(node), prefix(node)?);
+        let put = |path: Path| async move {
+            require(objects.put(&path, Bytes::new().into())).await?;
+            progress.notify_waiters();
+            Result::Ok(())
+        };
+        for vouches in [false, true] {
+            let some = notes.iter().filter(|it| it.vouches() == vouches);
+            let paths = Vec::from_iter(some.map(|it| Path::from(it.path(&prefix))));
+            let puts = stream::iter(paths).map(put).buffer_unordered(PUTS_AT_ONCE);
+            puts.try_collect::<()>().await?;
+        }
+        Ok(())
     }
 }
 
-/// No log has the revocations, so a disk that is new or was down takes them from each member's journal.
-async fn copy_revocations(node: &HistoryNode, history: &History) {
-    let mut heard = BTreeSet::new();
-    loop {
-        if let (Ok(view), Ok(holders), Ok(_)) =
-            (node.view(), holders(node, CONTROL), node.known_charter())
-        {
-            let members = view.topology.by_address().into_keys();
-            let left = members.filter(|at| !heard.contains(*at) && !node.is_down(at));
-            let some = Vec::from_iter(left.take(ASKED_AT_ONCE).cloned());
-            let (disks, journals): (BTreeSet<_>, Vec<_>) =
-                ask_each(node, &some, &ReadJournal(CONTROL)).await.into_iter().unzip();
-            let mut news = Journal::from_iter(journals.into_iter().flatten());
-            news.retain(|(_, it)| matches!(it, JournalEntry::Revoked(_) | JournalEntry::Owner));
-            let has_most = |it: &BTreeSet<_>| {
-                2 * holders.iter().filter(|at| it.contains(*at)).count() > holders.len()
-            };
-            let all = &heard | &disks;
-            let vouch = (has_most(&all) && !has_most(&heard))
-                .then_some((view.cluster, JournalEntry::Since(0)));
-            if !disks.is_empty() {
-                let entries = news.into_iter().chain(vouch).collect();
-                let outcome = add_to_disk(node, CONTROL, entries).await.map(|()| heard = all);
-                history.note_trouble(Job::DiskJournal, outcome.err().map(|it| it.to_string()));
+fn objects(node: &HistoryNode) -> &dyn ObjectStore {
+    &*node.env.remote.as_ref().expect("only a node with a store has it as a place").objects
+}
+
+async fn call_soon<C: Tagged>(node: &HistoryNode, address: &str, call: &C) -> Result<C::Reply> {
+    let answer = timeout(HEAD_START, node.call(address, call, Bytes::new())).await;
+    answer.map_err(|_| Fault::Unreachable(address.into()))?
+}
+
+/// Asks for the journal on a node's disk.
+#[derive(Serialize, Deserialize)]
+pub struct ReadJournal;
+
+impl Call for ReadJournal {
+    type Reply = Notes;
+
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<Notes> {
+        let prefix = prefix(node)?;
+        let read = node.env.disk.run(move |disk| {
+            let mut notes = Notes::new();
+            let folders = disk.list(ROOT)?.into_iter().map(|name| format!("{ROOT}/{name}"));
+            for folder in folders.filter(|it| it.starts_with(&prefix)) {
+                let paths = disk.list(&folder)?.into_iter().map(|it| format!("{folder}/{it}"));
+                notes.extend(paths.filter_map(|path| Note::parse(&prefix, &path)));
             }
-        }
-        node.next_tick(INTERVAL).await;
+            Ok(notes)
+        });
+        read.await.map_err(|error| disk_failure(node, error))
     }
 }
 
-/// Keeps the journal on this disk up with the catalog.
-async fn mirror_on_disk(node: &HistoryNode, history: &History) {
-    let mut written = None;
-    loop {
-        let catalog = history.catalog();
-        // Release 0.6.0 told no disk of a takeover. A shard without ancestors has had none.
-        let is_owner = catalog.lineage.taken.is_some() && !catalog.lineage.ancestors.is_empty();
-        let due = Some((catalog.erased.len(), catalog.tombstones.unnamed_before_ms, is_owner));
-        if written != due && history.require_replayed(node).is_ok() {
-            let entries = catalog.journal_entries().collect();
-            let mut outcome = write_on_disk(node, history.group, entries).await;
-            if is_owner && outcome.is_ok() {
-                outcome = write_on_disk(node, CONTROL, vec![JournalEntry::Owner]).await;
+/// Has a node add to its journal, whichever logs it holds.
+#[derive(Serialize, Deserialize)]
+pub struct WriteJournal {
+    notes: Notes,
+    passed_ms: Millis,
+}
+
+impl Call for WriteJournal {
+    type Reply = ();
+
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<()> {
+        let (prefix, standing) =
+            (prefix(node)?, node.view()?.topology.nodes.get(&node.id).map(|it| it.standing));
+        let mut folders = BTreeMap::<_, Vec<_>>::new();
+        for note in self.notes {
+            if standing == Some(Standing::Active) || !note.vouches() {
+                folders.entry(format!("{prefix}{}", note.log)).or_default().push(note);
             }
-            written = due.filter(|_| outcome.is_ok());
-            history.note_trouble(Job::DiskJournal, outcome.err().map(|it| it.to_string()));
         }
-        node.next_tick(if written.is_some() { INTERVAL } else { INTERVAL / 10 }).await;
+        let write = node.env.disk.run(move |disk| {
+            folders
+                .iter()
+                .try_for_each(|(it, notes)| add_to_folder(disk, it, notes, self.passed_ms))
+        });
+        write.await.map_err(|error| disk_failure(node, error))
     }
+}
+
+/// An entry is nothing but a name in its folder, so one sync of that serves any number of them.
+fn add_to_folder(
+    disk: &dyn Disk,
+    folder: &str,
+    notes: &[Note],
+    passed_ms: Millis,
+) -> io::Result<()> {
+    [ROOT, folder].into_iter().try_for_each(|path| disk.create_folder(path))?;
+    let present = disk.list(folder)?;
+    for name in &present {
+        if JournalEntry::parse(name).is_some_and(|(_, entry)| entry.is_spent_at(passed_ms)) {
+            disk.remove(&format!("{folder}/{name}"))?;
+        }
+    }
+    let (vouching, orders): (Vec<_>, Vec<_>) = notes.iter().partition(|it| it.vouches());
+    for some in [orders, vouching].into_iter().filter(|it| !it.is_empty()) {
+        let names = some.iter().map(|it| it.entry.file_name(it.timeline));
+        for name in names.filter(|it| present.binary_search(it).is_err()) {
+            match disk.create(&format!("{folder}/{name}")) {
+                // Two calls may bring the same entry at once.
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                file => drop(file?),
+            }
+        }
+        disk.sync_folder(folder)?;
+    }
+    Ok(())
+}
+
+fn disk_failure(node: &HistoryNode, error: io::Error) -> Fault {
+    unavailable(format!("{} cannot use {ROOT}/: {error}", node.config.address))
 }
 
 /// A node that is leaving will hear of no later erasure, so its journal must not vouch for a log that it
-/// gives up, in any timeline: an owner's erasures bind the restores of its ancestors too. Only holding that
-/// log again makes it vouch for its own.
+/// gives up, in any timeline: an owner's erasures bind the restores of its ancestors too.
 pub async fn stop_vouching(node: &HistoryNode, group: GroupId) -> io::Result<()> {
     let Ok(folder) = folder(node, group) else { return Ok(()) };
     let vouches =
@@ -156,100 +209,6 @@ pub async fn stop_vouching(node: &HistoryNode, group: GroupId) -> io::Result<()>
         })
     });
     remove.await
-}
-
-/// Writes an entry in the store, if that answers soon. Otherwise the log's leader does so later.
-pub async fn try_to_store(node: &HistoryNode, group: GroupId, entry: JournalEntry) {
-    if let Ok(Some(stored)) = Stored::of(node, group) {
-        timeout(HEAD_START, stored.add(stored.own, entry)).await.ok();
-    }
-}
-
-/// Has a node write an entry in its journal, whether or not it holds the log.
-#[derive(Serialize, Deserialize)]
-pub struct NoteEntry(GroupId, JournalEntry);
-
-impl Call for NoteEntry {
-    type Reply = ();
-
-    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<()> {
-        write_on_disk(node, self.0, vec![self.1]).await
-    }
-}
-
-/// Has a node write revocations in its journal, and delete those of tokens that have expired.
-#[derive(Serialize, Deserialize)]
-pub struct NoteRevocations {
-    revoked: Vec<Revocation>,
-    passed_ms: Millis,
-}
-
-impl Call for NoteRevocations {
-    type Reply = ();
-
-    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<()> {
-        let Self { revoked, passed_ms } = self;
-        write_on_disk(node, CONTROL, revoked.into_iter().map(JournalEntry::Revoked).collect())
-            .await?;
-        if let Ok(history) = node.of(CONTROL) {
-            let revocations = &mut history.state.lock().revocations;
-            *revocations = (revocations.0 + 1, passed_ms);
-        }
-        let folder = folder(node, CONTROL)?;
-        let prune = node.env.disk.run(move |disk| {
-            let is_spent = |name: &&String| {
-                JournalEntry::parse(name).is_some_and(|it| it.1.is_spent_at(passed_ms))
-            };
-            let names = disk.list(&folder)?;
-            names.iter().filter(is_spent).try_for_each(|it| disk.remove(&format!("{folder}/{it}")))
-        });
-        // What is left goes with the next revocation.
-        prune.await.ok();
-        Ok(())
-    }
-}
-
-pub async fn spread(node: &HistoryNode, group: GroupId, entry: JournalEntry) -> Result<()> {
-    tell_all(node, group, &NoteEntry(group, entry)).await
-}
-
-pub async fn spread_revocations(
-    node: &HistoryNode,
-    revoked: Vec<Revocation>,
-    passed_ms: Millis,
-) -> Result<()> {
-    tell_all(node, CONTROL, &NoteRevocations { revoked, passed_ms }).await
-}
-
-/// Tells every node, since an old backup may give the log to any. Most of its holders must answer.
-async fn tell_all(node: &HistoryNode, group: GroupId, call: &(impl Tagged + Sync)) -> Result<()> {
-    let view = node.view()?;
-    let tell = async |at: &String| {
-        let answer = timeout(HEAD_START, node.call(at, call, Bytes::new())).await;
-        matches!(answer, Ok(Ok(_))).then(|| at.clone())
-    };
-    let addresses = Vec::from_iter(view.topology.by_address().into_keys());
-    let told =
-        Vec::from_iter(join_all(addresses.into_iter().map(tell)).await.into_iter().flatten());
-    let holders = holders(node, group)?;
-    if 2 * holders.iter().filter(|at| told.contains(at)).count() <= holders.len() {
-        return Err(unavailable("the order has begun, but too few nodes have it in their journal"));
-    }
-    Ok(())
-}
-
-/// Asks for a log's journals on a node's disk.
-#[derive(Serialize, Deserialize)]
-pub struct ReadJournal(pub(super) GroupId);
-
-impl Call for ReadJournal {
-    type Reply = Journal;
-
-    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<Journal> {
-        let folder = folder(node, self.0)?;
-        let names = node.env.disk.run(move |disk| disk.list(&folder)).await.map_err(unavailable)?;
-        Ok(names.iter().filter_map(|name| JournalEntry::parse(name)).collect())
-    }
 }
 
 /// A log's journals in the object store.
@@ -292,27 +251,8 @@ impl<'a> Stored<'a> {
         ask(self.objects, &path, self.objects.delete(&path)).await.map(drop)
     }
 
-    /// Adds what the catalog has recorded, and the `journal` lacks.
-    pub(super) async fn mirror(&self, catalog: &Catalog, journal: &Journal) -> Result<()> {
-        for entry in catalog.journal_entries().filter(|it| !journal.contains(&(self.own, *it))) {
-            self.add(self.own, entry).await?;
-        }
-        Ok(())
-    }
-
-    /// Adds the revocations on this disk, earlier timelines' too, that the control log's `journal` lacks, and deletes spent ones.
-    pub(super) async fn mirror_revocations(
-        &self,
-        node: &HistoryNode,
-        journal: &Journal,
-        passed_ms: Millis,
-    ) -> Result<()> {
-        let on_disk = ReadJournal(CONTROL).serve(&node.shared(), Bytes::new()).await?;
-        for &(timeline, entry) in on_disk.difference(journal) {
-            if let JournalEntry::Revoked(_) = entry {
-                self.add(timeline, entry).await?;
-            }
-        }
+    /// Deletes this timeline's revocations of tokens that have expired.
+    pub(super) async fn prune(&self, journal: &Journal, passed_ms: Millis) -> Result<()> {
         for &(timeline, entry) in journal {
             if timeline == self.own && entry.is_spent_at(passed_ms) {
                 self.remove(entry).await?;
@@ -364,8 +304,11 @@ pub(super) async fn read_lease(
 }
 
 /// It needs no leader, so a cluster that has lost its majority still counts as running.
-async fn renew_lease(node: &HistoryNode) {
-    let (Some(store), Some(own)) = (&node.env.remote, node.cluster_id()) else { return };
+pub(super) async fn renew_lease(node: &HistoryNode, history: &History) {
+    let (Some(store), Some(own), CONTROL) = (&node.env.remote, node.cluster_id(), history.group)
+    else {
+        return;
+    };
     for count in 0_u64.. {
         let lease = format!("{:016x} {count}\n", node.env.fresh_id);
         if let Err(fault) = require(store.objects.put(&lease_path(own), lease.into())).await {

@@ -3,13 +3,13 @@
 //! Its leader replays their erasures before any fix is read. It goes on following the store, since a
 //! drill's original goes on too.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Millis;
-use convoy_history::{Catalog, Edit, Journal, JournalEntry, Lineage, Timeline, has_all_since};
+use convoy_history::{
+    AWAITS_STORE, Catalog, Edit, Journal, JournalEntry, Lineage, NOT_REPEATED, Timeline,
+};
 use convoy_replica::Replica;
 use convoy_service::{Descent, EpochCause};
 use serde::{Deserialize, Serialize};
@@ -17,16 +17,14 @@ use tokio::time::{Instant, sleep};
 
 use super::HistoryNode;
 use super::journal::{Stored, founded_as};
-use super::logs::{BeginEpoch, RevokeAgain};
+use super::keeper::FOLLOW_EVERY;
+use super::logs::BeginEpoch;
 use super::machine::commit;
 use super::remote::{INTERVAL, SWEEP_EVERY, has_any};
-use super::resume::{AWAITS_STORE, NOT_REPEATED};
 use super::{History, Job};
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::topology::CONTROL;
 
-/// How often a drill reads the store's journals. Other timelines seldom find news there.
-const FOLLOW_EVERY: Duration = Duration::from_secs(30);
 /// The note in which a backup tells its last slice.
 pub const SLICE_NOTE: &str = "backup-slice-1";
 /// The note with the ID that a folder got when it was restored. Releases up to 0.6.0 wrote none.
@@ -149,33 +147,22 @@ pub(super) fn warnings(
     all.into_iter().filter_map(|(holds, warning)| holds.then_some(warning))
 }
 
-/// The other timelines that have a say in this one's history. A drill has none, but in its own restores.
-pub(super) fn authors(lineage: &Lineage, journal: &Journal, own: Timeline) -> BTreeSet<Timeline> {
-    let owners = journal.iter().filter(|(_, entry)| *entry == JournalEntry::Owner);
-    let all = lineage.ancestors.iter().chain(owners.map(|(timeline, _)| timeline));
-    all.copied().filter(|timeline| *timeline != own).collect()
-}
-
 pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica) {
     let mut followed: Option<(_, Instant)> = None;
-    let mut asked = BTreeSet::new();
     loop {
-        let is_replayed = history.is_resumed(node);
+        let (changed, is_replayed) = (replica.changed(), history.is_resumed(node));
         let (news, is_drill) = {
             let state = history.state.lock();
-            let is_drill = state.catalog.lineage.is_drill();
-            let nodes =
-                node.view().ok().filter(|_| is_drill).map_or(0, |it| it.topology.nodes.len());
-            let orders = state.catalog.erased.len() + state.revocations.0;
-            let waits = awaits_store(node, &state.catalog.lineage);
-            let era = node.view().map_or(0, |it| it.topology.era());
-            ((orders, state.missed_objects().count(), nodes, waits, era), is_drill)
+            let (catalog, era) = (&state.catalog, node.view().map_or(0, |it| it.topology.era()));
+            let waits = awaits_store(node, &catalog.lineage);
+            let news = (catalog.erased.len(), state.missed_objects().count(), waits, era);
+            (news, catalog.lineage.is_drill())
         };
         if !replica.state().leading || node.known_charter().is_err() {
             followed = None;
             history.note_trouble(Job::Journal, None);
         } else if followed.is_none_or(|(seen, due)| seen != news || due <= Instant::now()) {
-            let outcome = Heir { node, history, replica }.follow(&mut asked).await;
+            let outcome = Heir { node, history, replica }.follow().await;
             let rest = if is_drill || !is_replayed { FOLLOW_EVERY } else { SWEEP_EVERY };
             followed = matches!(outcome, Ok(true)).then(|| (news, Instant::now() + rest));
             history.note_trouble(Job::Journal, outcome.as_ref().err().map(|it| it.to_string()));
@@ -183,15 +170,10 @@ pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica
                 sleep(INTERVAL).await;
             }
         }
-        node.next_tick(if is_replayed { INTERVAL } else { INTERVAL / 20 }).await;
-    }
-}
-
-impl Stored<'_> {
-    async fn enter_as_owner(&self, journal: &Journal) -> Result<()> {
-        match journal.contains(&(self.own, JournalEntry::Owner)) {
-            true => Ok(()),
-            false => self.add(self.own, JournalEntry::Owner).await,
+        tokio::select! {
+            biased;
+            () = changed => {}
+            () = node.next_tick(if is_replayed { INTERVAL } else { INTERVAL / 20 }) => {}
         }
     }
 }
@@ -204,11 +186,10 @@ pub(super) struct Heir<'a> {
 }
 
 impl Heir<'_> {
-    /// Brings the catalog and the journal in the store into step. Says if nothing is left to wait for.
-    async fn follow(&self, asked: &mut BTreeSet<String>) -> Result<bool> {
-        let stored = Stored::of(self.node, self.history.group)?;
+    /// Brings the catalog and the journal into step. Says if nothing is left to wait for.
+    async fn follow(&self) -> Result<bool> {
         if !self.history.is_resumed(self.node) {
-            return self.resume(stored.as_ref()).await.map(|()| false);
+            return self.resume().await.map(|()| false);
         }
         if self.node.view()?.topology.era() > 0 {
             // The control log may have forgotten how far this log's retention has come.
@@ -218,29 +199,29 @@ impl Heir<'_> {
             let begin = BeginEpoch { id: self.node.view()?.cluster, cause: EpochCause::Restore };
             self.node.ask(CONTROL, &begin).await?;
         }
-        let has_asked_all = self.hear_other_disks(asked).await?;
-        let Some(stored) = stored else { return Ok(has_asked_all) };
-        let journal = stored.list().await?;
-        self.learn(&stored, &journal).await?;
-        let catalog = self.history.catalog();
-        if self.history.is_shard(self.node)? {
-            stored.mirror(&catalog, &journal).await?;
-            if !catalog.erased.is_empty() {
-                self.mind_partial_takeover(&stored, &journal, &catalog.lineage).await?;
-            }
-        } else if self.history.group == CONTROL {
-            // A takeover may not have reached the store.
-            if catalog.lineage.taken.is_some() && catalog.lineage.restored_as.is_some() {
-                stored.enter_as_owner(&journal).await?;
-            }
-            let (_, passed_ms) = self.history.state.lock().revocations;
-            stored.mirror_revocations(self.node, &journal, passed_ms).await?;
+        // Status tells of a cluster without a coordinator in other words.
+        let is_in_step = self.catch_up().await.is_ok();
+        let Some(stored) = Stored::of(self.node, self.history.group)? else {
+            return Ok(is_in_step);
+        };
+        let (journal, catalog) = (stored.list().await?, self.history.catalog());
+        // The coordinator has written them, but its store may be another.
+        let is_journaled = catalog.journal_entries().all(|it| journal.contains(&(stored.own, it)));
+        if is_journaled {
+            self.history.state.lock().journaled = catalog.erased.len();
         }
-        self.history.state.lock().journaled = catalog.erased.len();
+        if journal.iter().any(|(_, entry)| *entry == JournalEntry::Statement) {
+            self.inherit().await?;
+        }
+        if !catalog.erased.is_empty() {
+            self.mind_partial_takeover(&stored, &journal, &catalog.lineage).await?;
+        }
         if journal.contains(&(stored.own, JournalEntry::Fenced)) {
             return Err(unavailable(FENCED));
         }
-        Ok(has_asked_all)
+        let keeper = self.history.state.lock().keeper.clone();
+        stored.prune(&journal, keeper.map_or(0, |it| it.passed_ms())).await?;
+        Ok(is_in_step && is_journaled)
     }
 
     /// Whether this is a drill that has not heard its store. If release 0.6.1 restored it, it has no epoch
@@ -253,7 +234,7 @@ impl Heir<'_> {
         catalog.is_muted_drill() && (lacks_store || awaits_store(self.node, &catalog.lineage))
     }
 
-    /// What erasures need after a takeover that did not reach the store, which was dead or not set.
+    /// Notes if erased fixes may remain, since a takeover did not reach the store, which was dead or not set.
     async fn mind_partial_takeover(
         &self,
         stored: &Stored<'_>,
@@ -264,18 +245,10 @@ impl Heir<'_> {
         if journal.contains(&(own, JournalEntry::Owner)) || !has_taken_over(node).await? {
             return Ok(());
         }
-        // Restores go by this journal too. The original does not, and no lease has shown it to be gone.
-        let control = Stored::of(node, CONTROL)?.expect("the node has a store");
-        control.enter_as_owner(&control.list().await?).await?;
         for &ancestor in &lineage.ancestors {
             if has_any(stored.objects, ancestor, self.history.group).await? {
-                self.edit(|Catalog { lineage, .. }| {
-                    let is_news =
-                        !lineage.has_left_fixes && lineage.has_taken().all(|it| it != ancestor);
-                    let lineage = Lineage { has_left_fixes: true, ..lineage.clone() };
-                    is_news.then_some(Edit::Lineage(lineage))
-                })
-                .await?;
+                let is_left = |it: &Lineage| it.has_taken().all(|taken| taken != ancestor);
+                self.amend(|it| it.has_left_fixes |= is_left(it)).await?;
             }
         }
         Ok(())
@@ -292,44 +265,11 @@ impl Heir<'_> {
         }
     }
 
-    pub(super) async fn replay(
-        &self,
-        journal: &Journal,
-        is_author: impl Fn(&Timeline) -> bool,
-    ) -> Result<()> {
-        let mut revoked = Vec::new();
-        for (_, entry) in journal.iter().filter(|(timeline, _)| is_author(timeline)) {
-            if let JournalEntry::Erased(record) = *entry {
-                self.edit(|it| (!it.erased.contains(&record)).then(|| Edit::Erase(record.into())))
-                    .await?;
-            } else if let JournalEntry::Revoked(token) = entry {
-                revoked.push(token.digest);
-            }
-        }
-        if revoked.is_empty() {
-            Ok(())
-        } else {
-            self.node.ask(CONTROL, &RevokeAgain(revoked)).await
-        }
-    }
-
-    /// Does what the other timelines have written down.
-    pub(super) async fn learn(&self, stored: &Stored<'_>, journal: &Journal) -> Result<()> {
-        let lineage = self.history.catalog().lineage.clone();
-        let authors = authors(&lineage, journal, stored.own);
-        let binds = |it: &Timeline| *it == stored.own || authors.contains(it);
-        self.replay(journal, binds).await?;
-        if lineage.is_drill() && self.history.is_shard(self.node)? {
-            self.repeat(&lineage, journal.clone(), (&[], true)).await?;
-        }
-        if journal.iter().any(|(_, entry)| *entry == JournalEntry::Statement) {
-            self.inherit().await?;
-        }
+    /// Commits a change of the lineage, if it is one.
+    pub(super) async fn amend(&self, change: impl Fn(&mut Lineage)) -> Result<()> {
         self.edit(|catalog| {
             let mut lineage = catalog.lineage.clone();
-            lineage.unheard.retain(|&it, &mut bound_ms| {
-                bound_ms != AWAITS_STORE && !has_all_since(journal, it, bound_ms)
-            });
+            change(&mut lineage);
             (lineage != catalog.lineage).then_some(Edit::Lineage(lineage))
         })
         .await

@@ -5,7 +5,7 @@
 //! edits the catalog only once a majority has the new file ([`compaction`]). Every holder fetches
 //! what it lacks and deletes what has been struck off, in the background ([`upkeep`]). Whoever wants
 //! to [`read`] takes checked pieces from any holder. Older files may move to an object store
-//! ([`remote`]). Erasures are also kept in a journal, which a restore replays, and a [`takeover`] makes
+//! ([`remote`]). Erasures are also kept in a journal ([`keeper`]), which a restore replays, and a [`takeover`] makes
 //! a restore the owner of what it has inherited. `journal/history.md` gives the reasons.
 
 mod bucket;
@@ -14,6 +14,7 @@ pub mod folder;
 mod home;
 mod inherit;
 pub mod journal;
+pub mod keeper;
 pub mod lease;
 pub mod lineage;
 pub mod logs;
@@ -61,16 +62,20 @@ crate::rpc::calls! {
     193 => upkeep::Prepare,
     196 => lease::Lease,
     197 => missed::FindObject,
-    198 => journal::NoteEntry,
+    198 => journal::WriteJournal,
     199 => journal::ReadJournal,
     200 => takeover::FindRivals,
     201 => takeover::TakeOver,
     202 => takeover::FindLastCopies,
     203 => lineage::AskDescent,
     204 => resume::AskRestored,
-    205 => journal::NoteRevocations,
+    205 => keeper::Record,
     206 => recall::ForgoStore,
     207 => inherit::IsUnexplained,
+    208 => keeper::Gather,
+    209 => keeper::AskOrders,
+    210 => recall::Obey,
+    211 => keeper::HandIn,
 }
 
 /// How long a file outlasts its merge, for the exports and backups that are under way.
@@ -151,12 +156,12 @@ struct State {
     erased_but_for_lost: usize,
     /// How many of the catalog's recorded erasures are known to be in the store's journal.
     journaled: usize,
-    /// The latest term in which this leader has asked the nodes for their journals.
+    /// The latest term in which this leader has asked for the orders that it missed.
     recalled_in_term: Option<u64>,
     /// When this copy first saw that its log awaits the store. What that has missed was ordered earlier.
     awaits_store_since_ms: Option<Millis>,
-    /// How often this node has been told of revocations, and the real time that had passed by the last.
-    revocations: (usize, Millis),
+    /// What the control log's leader knows of the journal.
+    keeper: Option<Arc<keeper::Keeper>>,
     /// From when on each running export needs the fixes, and when its word lapses.
     leases: BTreeMap<Token, (Millis, Instant)>,
     /// How far the fixes have been due to expire while this copy has led.
@@ -176,6 +181,7 @@ enum Job {
     DiskJournal,
     RemoteCheck,
     Journal,
+    StoredJournal,
     Rivals,
     Compaction,
     Remote,
@@ -330,7 +336,8 @@ impl History {
             compaction::run(&node, &self, &replica),
             remote::run(&node, &self, &replica),
             missed::run(&node, &self, &replica),
-            journal::keep(&node, &self),
+            journal::renew_lease(&node, &self),
+            keeper::run(&node, &self),
             lineage::run(&node, &self, &replica),
             recall::run(&node, &self, &replica),
             takeover::watch_rivals(&node, &self, &replica),

@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Millis;
-use convoy_history::{Catalog, Edit, JournalEntry, Leases, Lineage, Segment, Statement, Timeline};
+use convoy_history::{
+    Catalog, Edit, JournalEntry, Leases, Lineage, Segment, Statement, Timeline, authors,
+};
 use convoy_replica::{GroupId, Replica};
 use convoy_service::{Descent, EpochCause, ServiceError};
 use futures::future::try_join_all;
@@ -23,8 +25,9 @@ use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::bucket::ask;
-use super::journal::{RENEWAL_PAUSE, Stored, read_lease, spread};
-use super::lineage::{FENCED, Heir, authors, descent};
+use super::journal::{RENEWAL_PAUSE, Stored, read_lease};
+use super::keeper::{gather, record};
+use super::lineage::{FENCED, Heir, descent};
 use super::logs::BeginEpoch;
 use super::recall::ForgoStore;
 use super::remote::{INTERVAL, Survey, file_name, of_logs_from, survey};
@@ -83,6 +86,7 @@ pub async fn take_over(node: &HistoryNode, waivers: Waivers) -> Result<()> {
     for rival in leases.keys() {
         orphans.extend(of_logs_from(store(node)?, *rival, groups.end).await?);
     }
+    gather(node, true).await?;
     let assess = async |group| {
         let call = FindLastCopies(group, leases.keys().copied().collect());
         node.call_group(group, &call, Bytes::new(), PATIENCE).await
@@ -103,7 +107,7 @@ pub async fn take_over(node: &HistoryNode, waivers: Waivers) -> Result<()> {
         node.call_group(group, &TakeOver(group, leases.clone()), Bytes::new(), PATIENCE).await
     };
     try_join_all(groups.map(take)).await?;
-    spread(node, CONTROL, JournalEntry::Owner).await?;
+    record(node, CONTROL, vec![JournalEntry::Owner]).await?;
     let Some(stored) = Stored::of(node, CONTROL)? else { return Ok(()) };
     for orphan in &orphans {
         delete(node, &stored, &leases, &orphan.location).await?;
@@ -116,8 +120,9 @@ pub async fn take_over(node: &HistoryNode, waivers: Waivers) -> Result<()> {
 async fn go_on_without_store(node: &HistoryNode, fault: Fault) -> Result<()> {
     let (view, Descent { is_drill, .. }) = (node.view()?, descent(node).await?);
     if is_drill {
-        node.ask(CONTROL, &TakeOver(CONTROL, Leases::new())).await?;
-        spread(node, CONTROL, JournalEntry::Owner).await?;
+        gather(node, false).await?;
+        node.call_group(CONTROL, &TakeOver(CONTROL, Leases::new()), Bytes::new(), PATIENCE).await?;
+        record(node, CONTROL, vec![JournalEntry::Owner]).await?;
     }
     let forgo = async |group| node.ask(group, &ForgoStore(group)).await;
     let waited = try_join_all((0..view.topology.groups.len() as GroupId).map(forgo)).await;
@@ -200,14 +205,13 @@ impl Call for FindLastCopies {
         let history = &*node.of(group)?;
         replica.read_barrier().await?;
         let heir = Heir { node, history, replica };
-        hear_all_disks(&heir).await?;
+        heir.catch_up().await?;
         if rivals.is_empty() {
             return Ok(Vec::new());
         }
         let store = store(node)?;
-        let stored = Stored::of(node, group)?.expect("the node has a store");
         // What it does not list by the takeover is deleted, rewritten objects too.
-        heir.learn(&stored, &stored.list().await?).await?;
+        heir.inherit().await?;
         let (catalog, has_lost) = {
             let state = history.state.lock();
             (state.catalog.clone(), !state.lost.is_empty())
@@ -228,20 +232,6 @@ impl Call for FindLastCopies {
     }
 }
 
-/// An owner asks for no more journals, and a drill may not have come to a node that has just joined.
-async fn hear_all_disks(heir: &Heir<'_>) -> Result<()> {
-    let (mut asked, deadline) = (BTreeSet::new(), Instant::now() + PATIENCE / 2);
-    while !heir.hear_other_disks(&mut asked).await? {
-        if Instant::now() > deadline {
-            return rejected(
-                "a node does not read its journal/ folder; mend or stop it, and try again".into(),
-            );
-        }
-        sleep(INTERVAL / 20).await;
-    }
-    Ok(())
-}
-
 /// Tells a log's leader that these leases have stood still.
 #[derive(Serialize, Deserialize)]
 pub struct TakeOver(GroupId, Leases);
@@ -254,6 +244,8 @@ impl Call for TakeOver {
         let replica = &*node.replica(group).ok_or(Fault::Elsewhere(None))?;
         let heir = Heir { node, history: &*node.of(group)?, replica };
         replica.read_barrier().await?;
+        // An owner goes by fewer timelines than a drill.
+        heir.catch_up().await?;
         if let Some(stored) = Stored::of(node, group)?.filter(|_| !leases.is_empty()) {
             for rival in leases.keys() {
                 stored.add(*rival, JournalEntry::Fenced).await?;
@@ -353,8 +345,11 @@ pub(super) async fn announce_deletion(
 ) -> Result<()> {
     let stored = Stored::of(node, history.group)?.expect("the objects are in a store");
     require_ownership(node, &stored, &catalog.lineage.taken.clone().unwrap_or_default()).await?;
-    if !catalog.erased.is_empty() {
-        stored.mirror(catalog, &stored.list().await?).await?;
+    // A restore that reads the rewritten objects must find the erasures too.
+    if history.state.lock().journaled < catalog.erased.len() {
+        return Err(unavailable(
+            "the store lacks an erasure; check the coordinator's history_store",
+        ));
     }
     let keep_from_ms = expired_ms(node, history).await?;
     let statement = Statement::new(keep_from_ms, catalog.clone(), catalog.lineage.clone());

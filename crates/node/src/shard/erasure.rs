@@ -17,8 +17,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::ShardNode;
 use super::handover::fresh_maps;
 use crate::health::ReadStatus;
+use crate::history::keeper;
 use crate::history::machine::commit;
-use crate::history::{journal, lineage};
 use crate::rpc::{Call, PATIENCE, Result, unavailable};
 use crate::shard::State;
 use crate::topology::CONTROL;
@@ -29,10 +29,6 @@ pub const NOTICE: Duration = Duration::from_millis(250);
 /// Returns once no read gives the vehicle's fixes any more, the nodes' journals have the order, and
 /// status, which is made of heartbeats, shows it. The files follow in the background.
 pub async fn erase(node: &ShardNode, vehicle: Vehicle) -> Result<()> {
-    if lineage::has_taken_over(&node.histories).await? {
-        // Nodes may have joined since the takeover.
-        journal::spread(&node.histories, CONTROL, JournalEntry::Owner).await?;
-    }
     let mut maps = node.view()?.topology.shard_maps.clone();
     loop {
         let shards = maps.shards_ever(vehicle.as_bytes());
@@ -55,8 +51,7 @@ async fn erase_in(node: &ShardNode, shards: &BTreeSet<usize>, vehicle: &Vehicle)
         let entry = JournalEntry::Erased(erasure.record());
         node.ask(group, &EraseBefore { shard, erasure }).await?;
         let noticed = Instant::now() + NOTICE;
-        let in_store = journal::try_to_store(&node.histories, group, entry);
-        tokio::join!(journal::spread(&node.histories, group, entry), in_store).0?;
+        keeper::record(&node.histories, group, vec![entry]).await?;
         while node.ask(CONTROL, &ReadStatus).await?.replicas[group as usize]
             .history
             .erased_before_ms

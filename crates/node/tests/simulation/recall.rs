@@ -12,25 +12,34 @@ use crate::cluster::Cluster;
 use crate::runner::run_all;
 use crate::seconds;
 
-fn key(token: u8) -> String {
-    format!("{}{}", Record::TOKEN_PREFIX, format!("{token:02}").repeat(32))
+/// This number stands for hundreds of tokens, which are issued and revoked together.
+pub const CROWD: u8 = 99;
+
+fn keys(token: u8) -> Vec<String> {
+    let half = format!("{token:02}").repeat(16);
+    let firsts = match token {
+        CROWD => (0..400).map(|it| format!("ff{it:030x}")).collect(),
+        _ => vec![half.clone()],
+    };
+    firsts.iter().map(|first| format!("{}{first}{half}", Record::TOKEN_PREFIX)).collect()
 }
 
 pub async fn issue(node: &dyn Service, tokens: &[u8], expires_ms: Option<Millis>) {
     let value = serde_json::json!({ "expires": expires_ms.map(rfc3339) }).to_string();
-    let record = |it: &u8| RecordChange {
-        key: key(*it),
-        if_version: None,
-        value: Some(value.clone().into()),
-    };
-    node.change_records(tokens.iter().map(record).collect()).await.unwrap();
+    let record = |key| RecordChange { key, if_version: None, value: Some(value.clone().into()) };
+    node.change_records(tokens.iter().copied().flat_map(keys).map(record).collect()).await.unwrap();
+}
+
+pub async fn try_to_revoke(node: &dyn Service, token: u8) -> convoy_service::Result<()> {
+    let head = (Record::TOKENS_HEAD.into(), Some("1".into()));
+    let changes = keys(token).into_iter().map(|key| (key, None)).chain([head]);
+    let changes = changes.map(|(key, value)| RecordChange { key, if_version: None, value });
+    let append = Append { ledger: Ledger::Actions, if_last: None, entries: Vec::new() };
+    node.append(changes.collect(), append).await
 }
 
 pub async fn revoke(node: &dyn Service, token: u8) {
-    let changes = [(key(token), None), (Record::TOKENS_HEAD.into(), Some("1".into()))];
-    let changes = changes.map(|(key, value)| RecordChange { key, if_version: None, value });
-    let append = Append { ledger: Ledger::Actions, if_last: None, entries: Vec::new() };
-    node.append(changes.into(), append).await.unwrap();
+    try_to_revoke(node, token).await.unwrap();
 }
 
 /// By the first answer that a node gives.
@@ -136,5 +145,27 @@ fn a_journal_forgets_a_revoked_token_once_it_has_expired() {
         sleep(seconds(30.0)).await;
         revoke(&*node, 3).await;
         assert_eq!(noted(), "23");
+    });
+}
+
+#[test]
+fn a_revocation_that_too_few_journals_take_is_in_force_but_gets_an_error_until_they_have_it() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        cluster.heal().await;
+        let node = cluster.node(0).unwrap();
+        issue(&*node, &[1, 2], None).await;
+        let refuse = |it| (1..3).for_each(|at| cluster.servers[at].disk.refuse_files_in(it));
+        refuse(Some("journal/"));
+        let error = try_to_revoke(&*node, 1).await.unwrap_err().to_string();
+        assert!(error.contains("too few nodes have it"), "{error}");
+        assert_eq!(tokens(&*node).await, [2]);
+        let is_told = |it: &String| it.contains("cannot use journal/");
+        cluster.until("status tells", |it| it.problems.iter().any(is_told)).await;
+        refuse(None);
+        cluster.heal().await;
+        for server in &cluster.servers {
+            assert!(server.disk.files().keys().any(|it| it.contains(".revoked.")));
+        }
     });
 }

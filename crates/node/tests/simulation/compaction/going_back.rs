@@ -2,28 +2,32 @@
 //!
 //! 1. A fix that the surviving copy had is still exported, unless an erasure or a period of this epoch
 //!    covers it, or another timeline has deleted the only object that had it.
-//! 2. No answered erasure or revocation of an owner is undone, while the journals on the disks survive.
+//! 2. No answered erasure or revocation of an owner is undone, while the journals on the disks survive,
+//!    or the store that was up at the order.
 //!
 //! `SIM_SEEDS` picks other seeds. A failure prints its steps.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use convoy_core::time::TIME_END_MS;
 use convoy_core::{Fix, FixBatch, Millis, Point, Verdict};
 use convoy_node::Node;
 use convoy_replica::sim::DiskImage;
 use convoy_service::{Order, Service};
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep};
 
 use super::restored::replace_data;
-use super::{LOCAL_MS, Row, Store, found_quiet, rows};
+use super::{EAGER, LOCAL_MS, Row, Store, remote, rows};
 use crate::cluster::Cluster;
 use crate::losses::images_of;
-use crate::recall::{issue, revoke, tokens};
+use crate::recall::{CROWD, issue, revoke, tokens};
 use crate::runner::run_all;
 use crate::seconds;
 
@@ -100,6 +104,8 @@ struct Model {
     /// Those of the erasures that must stand, with the time just before the order.
     standing_erasures: BTreeSet<(Vec<u8>, Millis)>,
     standing_revocations: BTreeSet<u8>,
+    /// Those of the two that were ordered while a store was up.
+    stored: (BTreeSet<(Vec<u8>, Millis)>, BTreeSet<u8>),
     is_drill: bool,
     /// The numbers of the backups in this timeline's past.
     descent: Vec<usize>,
@@ -125,8 +131,7 @@ impl Model {
     }
 
     fn lose_journals(&mut self) {
-        self.standing_erasures.clear();
-        self.standing_revocations.clear();
+        (self.standing_erasures, self.standing_revocations) = self.stored.clone();
     }
 }
 
@@ -183,11 +188,7 @@ impl Run {
             Step::Wait => sleep(seconds(130.0)).await,
             Step::Erase(vehicle) => self.erase(name(vehicle)).await,
             Step::Revoke(_) if self.is_store_dead => {}
-            Step::Revoke(token) => {
-                tokens(&*self.node()).await;
-                revoke(&*self.node(), token).await;
-                self.model.standing_revocations.extend((!self.model.is_drill).then_some(token));
-            }
+            Step::Revoke(token) => self.revoke(token).await,
             Step::Retain(seconds) => {
                 self.insist(Order::Retain { seconds }).await;
                 self.model.let_time_pass(self.cluster.now_ms());
@@ -203,6 +204,15 @@ impl Run {
         }
     }
 
+    async fn revoke(&mut self, token: u8) {
+        tokens(&*self.node()).await;
+        revoke(&*self.node(), token).await;
+        if !self.model.is_drill {
+            self.model.standing_revocations.insert(token);
+            self.model.stored.1.extend(self.has_store.then_some(token));
+        }
+    }
+
     async fn erase(&mut self, vehicle: String) {
         let began_ms = self.cluster.now_ms();
         let answer = self.node().order(Order::Erase { vehicle: vehicle.clone() }).await;
@@ -210,7 +220,12 @@ impl Run {
         sleep(seconds(10.0)).await;
         self.model.erasures.insert((vehicle.clone().into(), self.cluster.now_ms()));
         if answer.is_ok() && !self.model.is_drill {
-            self.model.standing_erasures.insert((vehicle.into(), began_ms));
+            let erasure = (vehicle.into_bytes(), began_ms);
+            self.model
+                .stored
+                .0
+                .extend((self.has_store && !self.is_store_dead).then(|| erasure.clone()));
+            self.model.standing_erasures.insert(erasure);
         }
     }
 
@@ -283,6 +298,34 @@ impl Run {
         self.model.is_drill = self.node().descent().await.unwrap().is_drill;
     }
 
+    /// Revokes hundreds of tokens, and loses all machines the moment that is answered. Then, without
+    /// the store, only a node that joins just before the takeover has the journal.
+    async fn end_with_hasty_restores(&mut self, random: &mut StdRng) {
+        self.take_over().await;
+        self.store.config_mut(|it| it.wait_put_per_call = seconds(0.05));
+        self.revoke(CROWD).await;
+        let (revoked, files) =
+            (self.model.standing_revocations.clone(), self.cluster.servers[1].disk.files());
+        assert!(revoked.contains(&CROWD));
+        self.restore(0, Machines::New).await;
+        self.check().await;
+
+        self.cluster.servers.iter().for_each(|it| it.lacks_store.store(true, Relaxed));
+        self.restore(0, Machines::New).await;
+        let disk = self.cluster.servers[3].disk.mount();
+        for path in files.keys().filter(|it| it.starts_with("journal/")) {
+            disk.create_folder("journal").unwrap();
+            disk.create_folder(path.rsplit_once('/').unwrap().0).unwrap();
+            disk.create(path).unwrap();
+        }
+        sleep(seconds(random.random_range(0.0..2.0))).await;
+        self.cluster.start(3).await;
+        self.cluster.until("it has joined", |it| it.nodes.len() == 4).await;
+        self.take_over().await;
+        let valid = BTreeSet::from_iter(tokens(&*self.node()).await);
+        assert!(valid.is_disjoint(&revoked), "{valid:?} are valid after the takeover");
+    }
+
     async fn until_it_runs(&self) {
         let runs = |it: &_| Cluster::is_redundant(it) && it.lag_slices <= 1;
         self.cluster.within(seconds(200.0), "it has caught up", runs).await;
@@ -349,7 +392,9 @@ fn name(vehicle: usize) -> String {
 
 /// Odd seeds have a store. Returns how many fixes it has required after going back.
 async fn go_back_at_random(seed: u64) -> usize {
-    let (cluster, store) = found_quiet(seed, 3).await;
+    let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+    let remote = (seed % 2 == 1).then(|| remote(&store));
+    let cluster = Cluster::found_with_history_and_a_spare(seed, EAGER, remote).await;
     let mut run = Run {
         cluster,
         store,
@@ -361,6 +406,7 @@ async fn go_back_at_random(seed: u64) -> usize {
         proven: 0,
     };
     issue(&*run.node(), &TOKENS, None).await;
+    issue(&*run.node(), &[CROWD], None).await;
     let mut random = StdRng::seed_from_u64(seed);
     // Few runs would draw an early backup that has objects and a period.
     let period_s = *[0, 900, 1_500].choose(&mut random).unwrap();
@@ -379,6 +425,7 @@ async fn go_back_at_random(seed: u64) -> usize {
     }
     run.set_store_dead(false).await;
     run.check().await;
+    run.end_with_hasty_restores(&mut random).await;
     run.proven
 }
 

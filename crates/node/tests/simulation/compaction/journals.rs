@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use convoy_core::{Fix, FixBatch, Point};
+use convoy_detect::shard_of;
 use convoy_history::{JournalEntry, Revocation};
 use convoy_replica::sim::DiskImage;
 use convoy_service::{Order, Service};
@@ -10,7 +11,7 @@ use object_store::ObjectStore;
 use tokio::time::sleep;
 
 use super::{Store, export, found};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, SHARDS};
 use crate::losses::{back_up, back_up_first};
 use crate::recall::{issue, revoke, tokens};
 use crate::runner::run_all;
@@ -192,5 +193,65 @@ fn machines_that_were_drained_from_a_restore_do_not_vouch_for_its_original() {
         restore(&cluster, &first, Machines::Same).await;
         let warnings = cluster.node(0).unwrap().status().await.unwrap().warnings;
         assert!(warnings.iter().any(|it| it.contains("found no journal")), "{warnings:?}");
+    });
+}
+
+#[test]
+fn a_shards_last_copy_waits_for_no_dead_store_while_the_control_log_is_whole() {
+    run_all(0..1, async |_| {
+        let (cluster, store) = super::found_quiet(1, 6).await;
+        sleep(seconds(60.0)).await;
+        let logs = cluster.heal().await.replicas;
+        let shard =
+            logs.iter().position(|it| it.wanted.iter().all(|at| !logs[0].wanted.contains(at)));
+        let (shard, place) = (shard.unwrap() - 1, Point::from_degrees(50.0, 8.0));
+        let server_at =
+            |at: &String| cluster.servers.iter().position(|it| it.address == *at).unwrap();
+        let (team, node) =
+            (&logs[shard + 1].wanted, cluster.node(server_at(&logs[0].wanted[0])).unwrap());
+        let ids = (0..).map(|it| format!("v{it}"));
+        let ids = Vec::from_iter(ids.filter(|it| shard_of(it.as_bytes(), SHARDS) == shard).take(2));
+        let mut batch = FixBatch::default();
+        ids.iter()
+            .for_each(|it| batch.push(it.as_bytes(), &Fix::new(node.now_ms(), place)).unwrap());
+        node.ingest("", batch).await;
+        sleep(seconds(5.0)).await;
+
+        set_silent(&store, true);
+        cluster.crash(server_at(&team[0]));
+        sleep(seconds(5.0)).await;
+        node.order(Order::Erase { vehicle: ids[0].clone() }).await.unwrap();
+        for server in team[1..].iter().map(server_at) {
+            cluster.crash(server);
+            cluster.servers[server].disk.wipe();
+        }
+        for server in team.iter().map(server_at) {
+            cluster.start(server).await;
+        }
+        sleep(seconds(5.0)).await;
+        cluster.node(server_at(&team[0])).unwrap().order(Order::TrustDisk).await.unwrap();
+        cluster.until("there are three copies", Cluster::is_redundant).await;
+        let rows = export(&cluster).await.unwrap();
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| &row.0)), [ids[1].as_bytes()]);
+    });
+}
+
+#[test]
+fn a_takeover_without_the_store_ends_the_shards_wait_and_its_erasures_follow_when_it_is_back() {
+    run_all(0..1, async |_| {
+        let (cluster, store, first) = backed_up().await;
+        erase(&cluster).await;
+        set_silent(&store, true);
+        restore(&cluster, &first, Machines::New).await;
+        assert!(export(&cluster).await.is_err());
+        let waiver = Order::TakeOver { without_lease: true, accept_loss: false };
+        cluster.node(0).unwrap().order(waiver).await.unwrap_err();
+        sleep(seconds(5.0)).await;
+        assert!(has_private(&cluster).await);
+        let warnings = cluster.node(0).unwrap().status().await.unwrap().warnings;
+        assert!(warnings.iter().any(|it| it.contains("found no journal")), "{warnings:?}");
+        set_silent(&store, false);
+        sleep(seconds(70.0)).await;
+        assert!(!has_private(&cluster).await);
     });
 }
