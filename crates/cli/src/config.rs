@@ -93,6 +93,10 @@ pub struct Common {
     /// How long history stays on the disks before it moves there [default: 7d]
     #[arg(long, env = "CONVOY_HISTORY_LOCAL", value_name = "PERIOD")]
     pub history_local: Option<String>,
+    /// How much history a node may copy, merge and upload a second, such as 200MiB [default: 64MiB, and
+    /// more for copying while the network and the disk are quick]
+    #[arg(long, env = "CONVOY_HISTORY_PACE", value_name = "SIZE")]
+    pub history_pace: Option<ByteSize>,
     /// Which lines to log, such as warn or info,convoy_net=debug [default: info]
     #[arg(long, env = "CONVOY_LOG", value_name = "FILTER")]
     pub log: Option<String>,

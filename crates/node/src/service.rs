@@ -354,6 +354,9 @@ impl Service for Node {
             }
             Order::Backup { name } => Ok(backup::take(&self.cluster, name).await?),
             order => {
+                if let Order::Remove { node } = &order {
+                    steward::stop_awaiting(&self.cluster, node).await?;
+                }
                 Ok(steward::give_order(&self.cluster, order, key, || async { Ok(None) }).await?)
             }
         }

@@ -194,6 +194,8 @@ pub enum Order {
     Shards { count: Option<usize> },
     /// Let uploads go to the nodes' `history_store`, although the earlier objects are not there.
     TrustStore,
+    /// Do not copy this node's history elsewhere for so long from now, if it is away. With 0, do not wait.
+    Maintenance { node: String, seconds: u64 },
 }
 
 /// The header in which `/v1/status` and `/v1/admin` give [`Service::timeline`].

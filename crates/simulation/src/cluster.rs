@@ -271,6 +271,7 @@ impl Cluster {
             // As a real node does, it sets some aside. So it takes a vehicle for each 600 bytes.
             shard_bytes_max: server.memory_bytes_max / 15 * 13,
             vehicles_max: VEHICLES_MAX,
+            history_bytes_per_s: None,
             silence: convoy_net::Timing::default().silence,
             trusts_clock_at_boot: server.trusts_clock_at_boot.load(Relaxed),
         };

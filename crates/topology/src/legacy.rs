@@ -25,9 +25,9 @@ impl<'de> Visitor<'de> for AnyTopology {
         let cut_short = || A::Error::custom("the topology is cut short");
         let version = parts.next_element()?.ok_or_else(cut_short)?;
         if version == STORED_MARK {
-            let (Fields(topology), fixes_retention_s) =
+            let (Fields(topology), fixes_retention_s, reboots) =
                 parts.next_element()?.ok_or_else(cut_short)?;
-            return Ok(Topology { fixes_retention_s, ..topology });
+            return Ok(Topology { fixes_retention_s, reboots, ..topology });
         }
         if version == SECOND_MARK {
             return parts.next_element()?.map(|Fields(topology)| topology).ok_or_else(cut_short);

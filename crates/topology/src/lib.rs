@@ -7,6 +7,7 @@ mod absences;
 mod legacy;
 mod placement;
 mod plan;
+mod reboots;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub use self::absences::{Absences, OUTAGE_MAX, REPLACE_AFTER};
 pub use self::placement::Placement;
 pub use self::plan::{Presence, place_first_logs, place_log, plan, shard_holders};
+pub use self::reboots::{REBOOT_MS_MAX, Reboots};
 
 /// A node's ID, which is on its disk.
 pub type NodeId = u64;
@@ -85,6 +87,9 @@ pub struct Topology {
     /// has lost that. `None` until the first change since release 0.6.1. It is stored after the rest.
     #[serde(skip)]
     pub fixes_retention_s: Option<u64>,
+    /// It is stored after the rest too.
+    #[serde(skip)]
+    pub reboots: Reboots,
 }
 
 impl Default for Topology {
@@ -103,6 +108,7 @@ impl Default for Topology {
             copies: USUAL_COPIES,
             teams: Vec::new(),
             fixes_retention_s: None,
+            reboots: Reboots::default(),
         }
     }
 }
@@ -116,7 +122,8 @@ struct Fields(#[serde(with = "Topology")] Topology);
 
 impl Serialize for Topology {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (STORED_MARK, (Fields(self.clone()), self.fixes_retention_s)).serialize(serializer)
+        (STORED_MARK, (Fields(self.clone()), self.fixes_retention_s, &self.reboots))
+            .serialize(serializer)
     }
 }
 

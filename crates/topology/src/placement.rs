@@ -29,6 +29,11 @@ impl Placement {
             && [self.wanted.len(), self.settled_count] == [self.holders.len(); 2]
     }
 
+    /// The holders when the group was last settled, which have its history.
+    pub fn settled(&self) -> &[NodeId] {
+        &self.holders[..self.settled_count]
+    }
+
     /// Whether the node has become a holder since the group was last settled with several copies.
     pub fn is_moving_to(&self, id: NodeId) -> bool {
         self.settled_count > 1 && self.holders[self.settled_count..].contains(&id)

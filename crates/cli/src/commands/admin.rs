@@ -32,6 +32,14 @@ enum Action {
         /// The node's address, as `convoy status` shows it
         node: String,
     },
+    /// Say that a node may be away for a while, so that its history is not copied elsewhere meanwhile
+    Maintenance {
+        /// The node's address, as `convoy status` shows it
+        node: String,
+        /// How long from now, such as 2h, up to 7d. `0` ends the wait
+        #[arg(long = "for", value_name = "PERIOD", value_parser = parse_wait_s)]
+        seconds: u64,
+    },
     /// Forget a node that holds no copies
     Remove {
         /// The node's address, as `convoy status` shows it
@@ -126,6 +134,14 @@ fn retain(seconds: u64, only: Option<Retained>) -> (String, Order) {
     (format!("{what} are kept for {period}"), order)
 }
 
+fn parse_wait_s(text: &str) -> Result<u64, &'static str> {
+    match text {
+        "0" => Ok(0),
+        "forever" => Err("the longest wait is 7d"),
+        period => parse_period_s(period),
+    }
+}
+
 fn parse_shards(text: &str) -> Result<Option<usize>, &'static str> {
     (text != "auto").then(|| text.parse().map_err(|_| "expected a number, or `auto`")).transpose()
 }
@@ -216,6 +232,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             (format!("{node} is draining; `convoy status` shows its copies"), Order::Drain { node })
         }
         Action::Undrain { node } => (format!("{node} takes work again"), Order::Undrain { node }),
+        Action::Maintenance { node, seconds } => {
+            let done =
+                format!("if {node} is away, its history is copied after {seconds} s from now");
+            (done, Order::Maintenance { node, seconds })
+        }
         Action::Remove { node } => (format!("{node} is removed"), Order::Remove { node }),
         Action::TrustDisk { all: true, .. } => {
             ("the nodes that answered now vote".into(), Order::TrustDisks)

@@ -1,12 +1,16 @@
-//! Power cuts aimed at the moments when history is being written.
+//! Power cuts aimed at the moments when history is being written, and a reboot that must move none.
 
+use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tokio::time::sleep;
 
+use super::members::wait_for_copies;
+use super::strikes::HOLD;
 use super::{LOSSY, routes};
-use crate::lab::fault::Fault;
+use crate::lab::fault::{Fault, Role};
 use crate::lab::{Lab, Shape, disk};
 
 /// Each shard's first merge is due after about a minute.
@@ -48,4 +52,36 @@ pub async fn cuts(lab: &mut Lab) -> Result<()> {
     let files = disk::files(&lab.machines[0].data)?;
     ensure!(files.iter().any(|file| disk::kind_of(file) == "merged"), "nothing has been merged");
     Ok(())
+}
+
+/// The names of a node's files of history, each with its log's folder.
+fn names(lab: &Lab, node: usize) -> BTreeSet<PathBuf> {
+    let root = lab.machines[node].data.join("data/history");
+    let logs = root.read_dir().into_iter().flatten().flatten();
+    let files = logs.flat_map(|log| log.path().read_dir().into_iter().flatten().flatten());
+    let files = files.filter(|it| !it.file_name().to_string_lossy().starts_with("draft-"));
+    files.filter_map(|it| Some(it.path().strip_prefix(&root).ok()?.into())).collect()
+}
+
+/// A node is away until its votes have gone elsewhere, and the cluster has gone on without it for a
+/// while. Its history must not follow, and its logs must come back.
+pub async fn reboot(lab: &mut Lab) -> Result<()> {
+    let (node, all) = (lab.holder(Role::Coordinator).await?, lab.running());
+    caught_writing(lab, &[node], "merge").await?;
+    let old = names(lab, node);
+    ensure!(!old.is_empty(), "there is no history");
+    lab.strike(Fault::Stop, node).await?;
+    sleep(HOLD).await;
+    let before = Vec::from_iter(all.iter().map(|it| names(lab, *it)));
+    let copied = |lab: &Lab| {
+        let gains = all.iter().zip(&before).flat_map(|(it, had)| &names(lab, *it) - had);
+        Vec::from_iter(gains.filter(|it| old.contains(it)))
+    };
+    wait_for_copies(lab, node, false).await?;
+    sleep(HOLD).await;
+    ensure!(copied(lab).is_empty(), "history has followed the votes: {:?}", copied(lab));
+    lab.mend(Fault::Stop, node).await?;
+    wait_for_copies(lab, node, true).await?;
+    ensure!(copied(lab).is_empty(), "a move was not called off: {:?}", copied(lab));
+    lab.healthy().await.map(drop)
 }

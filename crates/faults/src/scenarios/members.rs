@@ -9,7 +9,7 @@ use crate::lab::fault::{Fault, Role};
 use crate::lab::{Lab, PATIENCE, disk};
 
 /// Waits until a node is asked to hold copies, or until it holds none.
-async fn wait_for_copies(lab: &mut Lab, node: usize, wanted: bool) -> Result<()> {
+pub async fn wait_for_copies(lab: &mut Lab, node: usize, wanted: bool) -> Result<()> {
     let address = lab.machines[node].address().to_string();
     eventually(2 * PATIENCE, || async {
         let status: Status = lab.recorder.nodes.status().await?;

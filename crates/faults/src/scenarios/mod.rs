@@ -108,6 +108,9 @@ pub fn all() -> Vec<Scenario> {
     all.extend([
         scenario("sos", sos::SHAPE, |lab| sos::stalls_and_failovers(lab).boxed()),
         scenario("history", history::SHAPE, |lab| history::cuts(lab).boxed()),
+        scenario("reboot", Shape { nodes: 6, ..history::SHAPE }, |lab| {
+            history::reboot(lab).boxed()
+        }),
         scenario("dead-for-good", Shape { nodes: 4, ..PLAIN }, |lab| members::dead(lab).boxed()),
         scenario("routes-long-slices", routes::LONG_SLICES, |lab| routes::seeded(lab, 1).boxed()),
         scenario("medley", EVERY_FAULT, |lab| strikes::medley(lab).boxed()),

@@ -41,6 +41,8 @@ pub struct NodeConfig {
     pub shard_bytes_max: u64,
     /// How many vehicles it can detect in time. With more, its shards take no new ones.
     pub vehicles_max: usize,
+    /// How fast it copies, merges and uploads history, if the operator has said.
+    pub history_bytes_per_s: Option<u64>,
     /// How long a leader may be silent before it is replaced.
     pub silence: Duration,
     /// Whether its clock counts as right after a boot, although the kernel does not say so.

@@ -22,10 +22,14 @@ use crate::history::machine::WithHistory;
 use crate::history::{self, History};
 use crate::rpc::{Call, Fault, Result};
 use crate::shard::{ShardCopy, ShardMachine};
-use crate::topology::{CONTROL, Role, Standing, Topology, View};
+use crate::topology::{CONTROL, Placement, Role, Standing, Topology, View};
 
 const RESTART_PAUSE: Duration = Duration::from_secs(10);
 const COUNT_PAUSE: Duration = Duration::from_secs(1);
+/// So long after its start, a node has been given the first of any logs that are to come back to it.
+const RETURN_TIME: Duration = Duration::from_secs(30);
+/// It keeps their files no longer than this, although other moves go on.
+const RETURN_TIME_MAX: Duration = Duration::from_secs(86_400);
 
 #[derive(Default)]
 pub struct Copies {
@@ -110,13 +114,28 @@ async fn keep_naming_holders(node: &ClusterNode) {
 }
 
 async fn keep_conforming(node: &Arc<ClusterNode>) {
-    let mut views = node.view.subscribe();
+    let (mut views, mut is_returning) = (node.view.subscribe(), true);
     loop {
         let Some(view) = views.borrow_and_update().clone() else { return };
-        if let Err(error) = conform(node, &view).await {
+        // Logs that left while this node was away come back one by one, and its files spare their copying.
+        let is_at_rest = view.topology.groups.iter().all(Placement::is_settled);
+        is_returning &= (node.started.elapsed() < RETURN_TIME || !is_at_rest)
+            && node.started.elapsed() < RETURN_TIME_MAX;
+        let keeps_files = is_returning
+            && view.topology.is_active(node.id)
+            && !node.histories.disk_is_nearly_full();
+        let outcome = match conform(node, &view).await {
+            Ok(()) if !keeps_files => history::discard_moved(&node.histories, &view.topology).await,
+            outcome => outcome,
+        };
+        if let Err(error) = outcome {
             return node.fail(format!("cannot use the data folder: {error}"));
         }
-        views.changed().await.ok();
+        tokio::select! {
+            biased;
+            _ = views.changed() => {}
+            () = tokio::time::sleep(RETURN_TIME), if keeps_files => {}
+        }
     }
 }
 
@@ -141,7 +160,6 @@ async fn conform(node: &Arc<ClusterNode>, view: &View) -> io::Result<()> {
             discard(node, group).await;
         }
     }
-    history::discard_moved(&node.histories, topology).await?;
     node.copies.lock().epochs = topology.groups.iter().map(|placement| placement.epoch).collect();
     let missing = held.into_iter().filter(|(group, _)| node.replica(*group).is_none());
     let starts = missing.map(|(group, placement)| {

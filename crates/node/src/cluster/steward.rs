@@ -27,6 +27,9 @@ use crate::topology::{
 };
 
 const ORDER_TRIES_MAX: usize = 8;
+const REMOVAL_WAIT: Duration = Duration::from_secs(10);
+/// A week.
+const MAINTENANCE_S_MAX: u64 = 7 * 86_400;
 
 /// What a coordinator remembers while it is in office.
 #[derive(Default)]
@@ -102,6 +105,7 @@ fn review(
     let serves = |id: &NodeId| next.nodes.contains_key(id) && !reports[id].has_withdrawn;
     let up = reports.keys().copied().filter(serves).collect();
     let presence = tenure.absences.observe(&next, up, node.started.elapsed());
+    next.mind_reboots(&presence, |id| reports.contains_key(&id), node.guessed_wall_ms());
     let inputs = Some((next.version, presence.clone()));
     if inputs != tenure.at_rest || next != view.topology {
         plan(&mut next, &presence);
@@ -224,6 +228,21 @@ pub async fn give_order<F: Future<Output = Result<Option<Append>>>>(
     Err(unavailable("the topology keeps changing"))
 }
 
+/// A node that is being removed will not return. So its history is copied now, and a short one is waited for.
+pub async fn stop_awaiting(node: &ClusterNode, address: &str) -> Result<()> {
+    let topology = &node.view()?.topology;
+    let awaited =
+        topology.node_at(address).filter(|it| topology.reboots.awaited_until_ms(*it).is_some());
+    let Some(id) = awaited else { return Ok(()) };
+    let order = Order::Maintenance { node: address.into(), seconds: 0 };
+    give_order(node, order, &[], || async { Ok(None) }).await?;
+    let mut views = node.view.subscribe();
+    let is_empty = |view: &Arc<View>| view.topology.held_by(id).next().is_none();
+    let emptied = views.wait_for(|view| view.as_ref().is_none_or(is_empty));
+    tokio::time::timeout(REMOVAL_WAIT, emptied).await.ok();
+    Ok(())
+}
+
 impl Call for Command {
     /// The present version, if the order was for another.
     type Reply = Option<u64>;
@@ -244,7 +263,7 @@ impl Call for Command {
             node.trust_clocks(&control.replica.state().voters).await?;
             control.tally(&node.control, Duration::ZERO, true).await?;
             // This changes only the version, so that a late copy of the call is refused.
-            Effect::Topology(next)
+            Effect::Topology(next.into())
         } else if let Some(periods) = periods {
             Effect::Retain(periods)
         } else if let Order::Set { values, from_slice } = &self.order {
@@ -252,11 +271,11 @@ impl Call for Command {
             node.hear_the_time().await?;
             reconfigure::set((&node.control, &control), &mut next, values, *from_slice)?;
             route_memory::check_order(node, values)?;
-            Effect::Topology(next)
+            Effect::Topology(next.into())
         } else {
             let up = node.fresh_reports().into_keys().collect();
-            obey(&mut next, self.order, &up)?;
-            Effect::Topology(next)
+            obey(&mut next, self.order, &up, node.guessed_wall_ms())?;
+            Effect::Topology(next.into())
         };
         let command = match self.entry {
             Some(entry) => control::Command::LoggedOrder(self.number, effect, entry),
@@ -275,6 +294,7 @@ fn obey(
     topology: &mut Topology,
     order: Order,
     up: &BTreeSet<NodeId>,
+    wall_ms: Millis,
 ) -> convoy_service::Result<()> {
     let find = |address: &str| {
         let missing = || ServiceError::NotFound(format!("no node has the address {address}"));
@@ -284,6 +304,14 @@ fn obey(
     let (id, standing) = match order {
         Order::Drain { node } => (find(&node)?, Standing::Draining),
         Order::Undrain { node } => (find(&node)?, Standing::Active),
+        Order::Maintenance { seconds, .. } if seconds > MAINTENANCE_S_MAX => {
+            return reject(format!("seconds is {seconds}; allowed: 0 to {MAINTENANCE_S_MAX}"));
+        }
+        Order::Maintenance { node, seconds } => {
+            let id = find(&node)?;
+            topology.reboots.announce(id, wall_ms + 1000 * seconds as Millis);
+            return Ok(());
+        }
         Order::Shards { count } => return reconfigure::set_shards(topology, count),
         Order::Copies { count } => {
             let machines = BTreeSet::from_iter(topology.active().map(|(_, it)| &it.machine)).len();
@@ -299,7 +327,12 @@ fn obey(
         }
         Order::Remove { node } => {
             let id = find(&node)?;
-            if topology.held_by(id).next().is_some() {
+            let is_wanted = topology.held_by(id).any(|(_, log)| log.wanted.contains(&id));
+            if !is_wanted && topology.held_by(id).next().is_some() {
+                return reject(format!(
+                    "{node} still holds copies, which are being moved: try again later"
+                ));
+            } else if is_wanted {
                 return reject(format!(
                     "{node} still holds copies: drain it, with a spare machine to take them"
                 ));

@@ -27,7 +27,7 @@ pub type Receipts = VecDeque<OrderNumber>;
 /// What an order changes.
 #[derive(Serialize, Deserialize)]
 pub enum Effect {
-    Topology(Topology),
+    Topology(Box<Topology>),
     Retain(Periods),
 }
 
@@ -45,7 +45,7 @@ impl State {
             return Ok(());
         }
         match effect {
-            Effect::Topology(topology) => self.set_topology(topology)?,
+            Effect::Topology(topology) => self.set_topology(*topology)?,
             Effect::Retain(periods) => self.set_periods(periods)?,
         }
         self.receipts.truncate(RECEIPTS_MAX - 1);

@@ -406,7 +406,7 @@ impl Compactor<'_> {
                 node.env.background.run(move || (rewriter.feed(&piece), rewriter)).await;
             unwritten.extend(fed.map_err(unavailable)?);
             if unwritten.len() as u64 >= PIECE_BYTES {
-                pace(node, unwritten.len()).await;
+                pace(node, unwritten.len(), None).await;
                 draft.append(std::mem::take(&mut unwritten).into()).await.map_err(unavailable)?;
             }
         }

@@ -80,7 +80,7 @@ crate::rpc::calls! {
 
 /// How long a file outlasts its merge, for the exports and backups that are under way.
 const GRACE: Duration = Duration::from_secs(60);
-/// What all of a node's copying and merging may write. It is half of what a small cloud disk takes.
+/// What all of a node's copying and merging may write by default. It is half of what a small cloud disk takes.
 const BYTES_PER_S: f64 = (64 << 20) as f64;
 const REFUSAL_AGE_MAX: Duration = Duration::from_secs(5);
 
@@ -452,12 +452,18 @@ pub async fn discard_moved(node: &HistoryNode, topology: &Topology) -> io::Resul
     Ok(())
 }
 
-/// Waits until the node can afford to write so much history.
-async fn pace(node: &HistoryNode, bytes: usize) {
+/// Waits until the node can afford to write so much history. By default, a piece of a copy that `took`
+/// little time is cheaper: copying may keep the network and the disk busy for half of the time.
+async fn pace(node: &HistoryNode, bytes: usize, took: Option<Duration>) {
+    let at = |bytes_per_s: f64| Duration::from_secs_f64(bytes as f64 / bytes_per_s);
+    let cost = match node.config.history_bytes_per_s {
+        Some(ordered) => at(ordered as f64),
+        None => at(BYTES_PER_S).min(took.map_or(Duration::MAX, |it| 2 * it)),
+    };
     let start = {
         let mut until = node.paced_until.lock();
         let start = until.map_or(Instant::now(), |until| until.max(Instant::now()));
-        *until = Some(start + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S));
+        *until = Some(start + cost);
         start
     };
     sleep_until(start).await;

@@ -333,7 +333,7 @@ async fn put_parts(
         let bytes = start..segment.length.min(start + PART_BYTES);
         let part = history.folder.read(&segment.file_name(), bytes).await.map_err(unavailable)?;
         checksum.update(&part);
-        pace(node, part.len()).await;
+        pace(node, part.len(), None).await;
         uplink.send(objects, &path, upload.put_part(part.into())).await?;
     }
     require_checksum(history, segment, checksum.digest())?;

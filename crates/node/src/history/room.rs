@@ -25,7 +25,7 @@ impl HistoryNode {
         has_room
     }
 
-    pub(super) fn disk_is_nearly_full(&self) -> bool {
+    pub fn disk_is_nearly_full(&self) -> bool {
         disk_pressure(&(self.env.gauges)()).is_some()
     }
 

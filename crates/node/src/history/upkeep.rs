@@ -164,6 +164,9 @@ impl History {
             self.note_cramped(COPYING, false);
             return Ok(REST);
         }
+        if node.view().is_ok_and(|it| !it.topology.needs_history(self.group, node.id)) {
+            return Ok(remote::INTERVAL);
+        }
         self.backfill(node, replica, &missing).await
     }
 
@@ -291,6 +294,7 @@ impl History {
         let holders = holders(node, self.group).map_err(io::Error::other)?;
         'holders: for holder in holders.iter().filter(|at| **at != node.config.address) {
             let (mut draft, mut room) = (None, Some(Claim::new(node, segment.length)?));
+            let mut began = Instant::now();
             for bytes in pieces(segment.length) {
                 let read = read_from(node, holder, self.group, segment.file_name(), bytes);
                 let piece = match timeout(PIECE_TIME_MAX, read).await {
@@ -305,7 +309,8 @@ impl History {
                         continue 'holders;
                     }
                 };
-                pace(node, piece.len()).await;
+                pace(node, piece.len(), Some(began.elapsed())).await;
+                began = Instant::now();
                 if let Some(room) = room.take() {
                     draft = Some(self.folder.draft("copy", room).await?);
                 }

@@ -63,6 +63,14 @@ impl Call for ReadStatus {
             problems.push("copies are being placed or moved".into());
         }
         problems.extend(name_the_missed(topology, &reports, &mut replicas));
+        problems.extend(topology.active().filter_map(|(id, member)| {
+            let until = rfc3339(topology.reboots.awaited_until_ms(id)?);
+            topology.held_by(id).find(|(_, log)| !log.wanted.contains(&id))?;
+            Some(format!(
+                "the history of {} is not copied elsewhere before {until}",
+                member.address
+            ))
+        }));
         problems.extend(relay);
         let leaderless = (0..).zip(&replicas).filter(|(_, set)| set.leader.is_none());
         problems.extend(lost_logs::problem(topology, leaderless.map(|(group, _)| group)));

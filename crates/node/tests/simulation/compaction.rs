@@ -7,6 +7,7 @@ mod kept;
 mod lost;
 mod moved;
 mod old_disk;
+mod reboots;
 mod restored;
 mod room;
 mod stale_map;

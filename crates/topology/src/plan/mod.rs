@@ -54,6 +54,7 @@ pub fn plan(topology: &mut Topology, presence: &Presence) {
         }
     }
     planner.follow_shards();
+    topology.reboots.note_returns(&presence.up);
 }
 
 /// Places a new cluster's shards and event partitions. `None` if the nodes span too few machines.

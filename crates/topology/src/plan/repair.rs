@@ -1,4 +1,5 @@
 //! Replaces single copies at once: those of lost nodes, and those that share a machine.
+//! A lost node that returns before its stand-in has all the history takes its place back.
 
 use std::cmp::Reverse;
 
@@ -7,6 +8,7 @@ use crate::NodeId;
 
 impl Planner<'_> {
     pub(super) fn repair(&mut self, log: usize) {
+        self.call_off(log);
         for rank in 0..self.topology.groups[log].wanted.len() {
             let mut wanted = self.topology.groups[log].wanted.clone();
             let old = wanted.remove(rank);
@@ -16,6 +18,23 @@ impl Planner<'_> {
             {
                 wanted.insert(rank, new);
                 self.want(log, wanted);
+            }
+        }
+    }
+
+    fn call_off(&mut self, log: usize) {
+        for (rank, old) in self.topology.groups[log].settled().to_vec().into_iter().enumerate() {
+            let placement = &self.topology.groups[log];
+            let has_returned = self.topology.reboots.is_away(old) && self.usable.contains(&old);
+            let mut wanted = placement.wanted.clone();
+            // A stand-in took the rank of the node that it replaced, unless a move was under way.
+            let newcomers = (0..wanted.len()).filter(|it| placement.is_moving_to(wanted[*it]));
+            if let Some(at) = newcomers.min_by_key(|it| *it != rank).filter(|_| has_returned) {
+                wanted.remove(at);
+                if !wanted.iter().any(|id| self.domains.share_machine(*id, old)) {
+                    wanted.insert(at, old);
+                    self.want(log, wanted);
+                }
             }
         }
     }
