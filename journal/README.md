@@ -97,6 +97,7 @@ found it, its cause, the fix and what that cost.
 | [repeated-alarms](repeated-alarms.md) | One rule for repeats, and where a delivery ID comes from and is stored. |
 | [alarms-at-the-door](alarms-at-the-door.md) | Why no request can drop an alarm in silence, whatever its size or shape. |
 | [going-back](going-back.md) | The epoch, why a restore turns retention off, expired objects, a lost control log, and a typo in the store. |
+| [a-reboot-is-no-loss](a-reboot-is-no-loss.md) | Why history follows a silent node's votes only after a wait, the call-off, and the pace of copying. |
 | [one-set-of-orders](one-set-of-orders.md) | Why the coordinator alone copies erasures and revocations, and what an answer waits for. |
 | [erasure-outlasts-a-restore](erasure-outlasts-a-restore.md) | The journal that a restore replays, drills and takeovers, and what explains a missing object. |
 | [reset-in-the-feed](reset-in-the-feed.md) | Telling every reader that the cluster has gone back, keeping the groups' IDs, and reading past a lost file. |

@@ -82,4 +82,4 @@ The model allows lost files too readily to notice the last, so a story in `resto
 With the real programs, the restore without its store kept 732 of 732 fixes, and the original with an unsorted store deleted none of 28 objects.
 A backup of 0.6.1 with a period and expired objects was restored and verified, and six nodes went on without their control log.
 
-**Cost.** `node/src/history` has grown by about 200 lines: the journal of periods went, and inheriting and the store's record came. Most of it is the many journals of erasures and revocations, which one set in the control log could replace.
+**Cost.** `node/src/history` has grown by about 200 lines: the journal of periods went, and inheriting and the store's record came. Most of it is the many journals of erasures and revocations, which have since become [one set](one-set-of-orders.md).

@@ -17,7 +17,8 @@ No disk can vouch for a stale copy. Only what a missed order could cover waits: 
 **Cost.** With most disks of a log lost and the store down, issued tokens get 503, senders' too, earlier fixes cannot be read, and no shard splits.
 That is also so if the copy had missed nothing. A new call, 206.
 
-**What is left.** Ingest and triage do not wait, since that held up alarms ([N426](N426-outage-sos-waits-for-the-store.md)). So an erased position that is sent again during the wait is kept as a late one (`open_n254_*`),
+**What is left.** Since [the orders are one set](../one-set-of-orders.md), a shard waits only if the control log has lost its disks too.
+Ingest and triage do not wait, since that held up alarms ([N426](N426-outage-sos-waits-for-the-store.md)). So an erased position that is sent again during the wait is kept as a late one (`open_n254_*`),
 and an SOS without GPS can be placed by an erased fix: `tests/known-bugs/open/N254-*.py`.
 
 Two ways were weighed, and neither was built. A shard cannot know of the erasure, so it can only delete such a position afterwards. But erasures go by the time of receipt: a later bound would take the vehicle's new positions too,
