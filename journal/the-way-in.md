@@ -109,7 +109,7 @@ The node's share is the fixed cost of 50 waves a second. Waves of 60 ms would cu
 
 | where, at 4M | about, ns | next step |
 |---|---|---|
-| passing two thirds of all rows on to their leaders | 90, estimated from a profile | Senders deal to leaders. `NodeState` would carry the map and the shards that a node leads, and a stale one would only cost the hop. Not begun. |
+| passing two thirds of all rows on to their leaders | 90, estimated from a profile | [Senders now deal to leaders.](senders-deal.md) |
 | the kernel, for peers' sockets and wake-ups | 135 | Half of those bytes are detection's. The engine's `yield_now` makes one more `epoll_wait` a turn. |
 | the log's writes and fsyncs, in a young cluster | 90 | Allocate segments beforehand. |
 | Tokio, calls and Raft, spread thinly | 200 | Fewer messages: [one patch](experiments/fewer-messages.patch) gave 2%. |

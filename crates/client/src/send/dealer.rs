@@ -9,7 +9,7 @@ use convoy_service::stream::Leads;
 use super::queue::Rows;
 
 /// A frame costs a node about as much as passing on so many rows, so smaller ones do not pay.
-const LANE_ROWS_MIN: f64 = 500.0;
+const LANE_ROWS_MIN: f64 = 1_300.0;
 
 /// The rows of one node, named by a key that it led when they were dealt. So they stay with a node whose
 /// other leads change, and follow that key's shard if the node dies. `None` is for any node.
@@ -78,10 +78,15 @@ impl Dealer {
     }
 
     /// Keeps the order of each vehicle's rows. With one node known, all rows would go there anyway.
-    pub fn deal(&self, rows: Rows) -> Vec<(Lane, Rows)> {
-        if self.lanes.len() <= 2 || rows.len() as f64 * self.lane_share < LANE_ROWS_MIN {
-            return vec![(None, rows)];
+    pub fn deal(&self, batches: Vec<Rows>) -> Vec<(Lane, Rows)> {
+        let rows: usize = batches.iter().map(Rows::len).sum();
+        if self.lanes.len() <= 2 || rows as f64 * self.lane_share < LANE_ROWS_MIN {
+            return batches.into_iter().map(|rows| (None, rows)).collect();
         }
+        batches.into_iter().flat_map(|rows| self.split(&rows)).collect()
+    }
+
+    fn split(&self, rows: &Rows) -> Vec<(Lane, Rows)> {
         let mut stored = self.prefix.clone();
         let place_of = |vehicle: &[u8]| {
             let hash = if self.prefix.is_empty() {

@@ -101,7 +101,7 @@ impl Pool {
     }
 
     pub fn deal(&mut self, dealer: &Dealer) {
-        self.unsorted.extend(self.undealt.drain(..).flat_map(|rows| dealer.deal(rows)));
+        self.unsorted.extend(dealer.deal(std::mem::take(&mut self.undealt)));
     }
 
     /// The rows for a frame, with the cause for which they were refused before.

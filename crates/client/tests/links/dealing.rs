@@ -5,7 +5,7 @@ use convoy_client::{SendOptions, Sender};
 use crate::all;
 use crate::model::{ROW_BYTES, Seen, Story, World};
 
-const VEHICLES: u32 = 10_000;
+const VEHICLES: u32 = 20_000;
 
 async fn run(story: Story, seconds: u32) -> Seen {
     World::run(story, VEHICLES, 5, seconds).await
