@@ -35,7 +35,11 @@ The move itself is the old one. A move already ended only once the newcomer had 
 | now, one run | 3.0 MB | 0.0 MB | 0.0 MB |
 
 The simulation's `compaction/reboots.rs` has absences of five and of over ten minutes, announced ones, a second loss, and returns under load. With the wait turned off, the first fails. With a late
-returner's files not kept, the second does. The fault runner has `reboot`.
+returner's files not kept, the second does.
+
+The fault runner has `reboot`, which the earlier build fails for its copying. It has run twice, on a machine with four times as much work as cores. The first run broke `Recovers`:
+the moves were called off, but the nodes took each other for slow in turn, with disk delays of up to 0.3 s, and alerts stalled for 94 s. The second passed, with alerts within 0.8 s.
+The machine's load is the likely cause, but that has not been shown.
 
 ## What is left
 
