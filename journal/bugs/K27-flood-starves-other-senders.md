@@ -25,4 +25,6 @@ The last 2 s are missing from the copy, so a token that only just fits can still
 
 **Expected failure.** `open_k27_a_steady_token_that_is_alone_on_its_gateway_is_spared`, in `service/src/admission/tests.rs`. It shows that such a token is not light, and has no flood.
 
-**Script.** `tests/known-bugs/stress/K27-flood-starves-other-tokens.py` floods a node of 256 MiB with one token, beside 8,000 fixes a second of another. It now passes.
+**Script.** `tests/known-bugs/stress/K27-flood-starves-other-tokens.py` floods a node of 256 MiB with one token, beside 8,000 fixes a second of another. **It fails again,** after 16 s, twice on `3bd1bf76` and three times on later builds.
+We infer this cause from the arithmetic alone. A shard takes any token's fixes up to 20 for each vehicle, and that comes before what is promised to others. The flood's own 250,000 vehicles thus give it 5.0 million of 5.7,
+and the other token is new and will need 1.1. To let promises come first would mend that, but could refuse the largest fleet while several send backlogs.
