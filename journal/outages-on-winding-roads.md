@@ -30,9 +30,33 @@ That is later than the property test's two thirds on time, perhaps since those l
 
 In 24 of them a part of the rest was reported too. Those were not traced. The five leave a true gap, so some may be right.
 
-## Why the rule was not changed
+## A queue that sets off
 
-Three small changes were tried in the reference; the entries have their figures. One mends little, one gives up true convoys, and one changes traffic that has no outage.
+The row "it has driven off" is for five that leave a silent yard. It did not ask whether the other heard members had set off too, and let go of 30 that were in one cluster with 87 more.
+Now a set is held back if all that is heard of its cut has come along. [The patch](experiments/cuts/coming-along.patch) has the trials, in the reference; [an earlier one](experiments/cuts-and-setting-off.patch) has the first two.
+
+| the row does not hold if | false, of 114 (before: 22) | what it gives up |
+|---|---|---|
+| the company and the witnesses that stay are over 50 | 19 | One start differs in two of SUMO's 18 runs |
+| they are a quarter of the cut | 7 | A quarter of a yard that leaves while the rest is silent |
+| a quarter, and some outside the set stay and are under way | 14 | The same, if one vehicle follows it. Witnesses count as under way a slice or two after the set, which lets one queue through |
+| a quarter, and 5 outside the set stay and are 60 m from their places | 13 | By reading, a convoy in two pieces, even if others are heard in the yard. One of SUMO's runs differs |
+| **a quarter is heard, 5 outside the set, and all stay and have moved** | 13 | A convoy in pieces that is a quarter of a yard, if nobody else is heard. All 18 runs are the same |
+| the same, with 1 for 5 | 13 | Also a convoy with one straggler |
+
+SUMO's runs are the six files as they are, and with a fifth and half of the trackers out. Seeds from 2,000 on chose nothing but 5 against 1, where 1 gives 25:
+
+| queues that set off | before | now |
+|---|---|---|
+| with a false group, of 199 | 41 | 27 |
+| in which nearly all that are heard are one set | | 18. A convoy that leaves a silent yard sends the same fixes, so it is reported |
+| on a hairpin, by the other leg's witnesses | | 1 |
+| [others](bugs/N850-queue-sets-off-in-an-outage.md) | | 8 |
+| five that leave, of 79 | all reported | each in the same slice |
+
+The same traffic without outages gives the same groups. The test `a_queue_that_drives_off_*` failed on 8 of its 24 seeds. Of seeds 1,000 to 1,399, one still fails.
+
+The trials for [hairpins](bugs/N851-outage-on-hairpins.md) and [tight bends](bugs/N750-slow-trackers-out-on-a-tight-bend.md) give up true convoys, or change traffic that has no outage.
 
 ## A wrong guess
 

@@ -10,5 +10,14 @@ That gave a false convoy in 10 of 99 such columns. One of 99 on right-angled cor
 | 41, 61, 205, 320, 588 | The 16 witnesses are those that were nearest. At a hairpin most of them were on the other leg, 220 m across, and drive the other way. They outvote the few ahead and behind, which stay. |
 | 24, 306, 447, 504, 527 | At 17 m/s or more, the silent are reckoned off the bend before they count as unheard. The column breaks while no cut exists, or while its neighbours seem to be heard 500 m away. |
 
+**Fixes that lost.** Both leave the second cause's 5 of 99.
+
+| a set has not left the rest while | of the first 5, mended | why not |
+|---|---|---|
+| its nearest witness stays | 5 | It changes SUMO's mild city, which has no outage. |
+| its three nearest witnesses stay | 5 | SUMO without outages is the same. But by reading, it hides eight that leave a crowd as five and three, with a gap between, for as long as their neighbours are unheard. |
+
+Distances alone do not tell that story from a hairpin.
+
 **To try.** For the first, choose witnesses that were heading the same way, or those nearest along the crowd's own links. The second needs what [N750](N750-slow-trackers-out-on-a-tight-bend.md) does.
 Either changes what a shard sends of a cut.
