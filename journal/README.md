@@ -20,7 +20,8 @@ found it, its cause, the fix and what that cost.
 | [changing-settings](changing-settings.md) | Changing the detection settings of a running cluster. |
 | [vehicle-state](vehicle-state.md) | How a shard holds each vehicle's recent fixes. Extended by packed-entries. |
 | [storing-in-bulk](storing-in-bulk.md) | Judging a fix from a short summary, storing in bulk, and checkpoints of trips as outcomes. |
-| [the-store](the-store.md) | Inboxes and one merge a slice, in place of storing each fix by itself; quick cleaning. |
+| [the-store](the-store.md) | Inboxes and one merge a slice, in place of storing each fix by itself; quick cleaning. Extended by merging-in-place. |
+| [merging-in-place](merging-in-place.md) | Room for the seal's merge, an index of lines, quicker segments, and why the merge stays far above its floor. |
 | [slice-cost](slice-cost.md) | What a slice costs to detect, and each attempt to lower it. |
 | [cell-plan](cell-plan.md) | Cutting the map into cells, and what crosses their edges. |
 | [clustering-kernel](clustering-kernel.md) | Finding neighbours and clusters within a cell. Extended by strips. |

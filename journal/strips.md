@@ -87,7 +87,7 @@ Next steps:
 | 0.6.1 | 2.4 | 2.8 | 1.0 | 3.5 | 2.0 | 2.7 | 1.1 | 15.8 |
 | `4612f071` | 1.3 | 2.4 | 1.1 | 3.1 | 1.2 | 2.1 | 0.8 | 12.2 |
 
-Routes, ingest and both judgements' segments are now over 60% of it. Its shards still have about 1,600 vehicles each, a size that was chosen for the old store and the old labels. Try larger ones first.
+Routes, ingest and both judgements' segments are now over 60% of it. Its shards still have about 1,600 vehicles each, a size that was chosen for the old store and the old labels. [Larger ones](merging-in-place.md#scan) followed.
 
 ## How it is checked
 

@@ -73,12 +73,5 @@ Receipts are about a sixth of the merge. A segment is about 110 vector instructi
 
 ## What is left
 
-1. **The merge at the seal** copies the whole shard for 2 s of fixes, on the way to the alerts. In a burst it is dearer than the old store's, which had less left to do then.
-   Copying untouched runs of tracks in one piece, or leaving a word of room in the early merge, should halve it.
-2. **Short records and the line index** were not built. A record of 32 bytes with the head in it saves a miss of three. Long IDs cost a fourth, which makes packing twice as dear.
-3. **Segments inside the merge** were not built. That saves one read of the tracks, perhaps 10 ns, and only for the pass that follows a merge.
-4. `revise` works one vehicle at a time, and takes every rough track that got a fix. It could go through the lanes.
-5. A backlog comes newest first, so each of its fixes is inserted by the slow path. Sorting each vehicle's arrivals first would help.
-6. A track's head has 20 bytes, of which 8 would do for most. Inboxes keep 22 bytes a vehicle all the time.
-7. A leader still logs IDs while the state is being changed: in a merge, or while an entry waits for a thread.
-8. [H14](bugs/H14-lost-recent-file-stops-a-shard.md), H13, N133, N254 and K42 are untouched. For H14, a checkpoint could keep each slot's bits of slices heard, and eviction could go by those alone.
+[merging-in-place](merging-in-place.md) took up the list that stood here, and has today's.
+[H14](bugs/H14-lost-recent-file-stops-a-shard.md), H13, N133, N254 and K42 were not touched by either. For H14, a checkpoint could keep each slot's bits of slices heard, and eviction could go by those alone.

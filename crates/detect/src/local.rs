@@ -98,7 +98,8 @@ impl Local {
     /// The count of shards that is quickest for that many fixes a slice, on the current pool.
     pub fn best_shards(fixes_a_slice: usize) -> usize {
         let [most, fewest] = FIXES_A_SHARD.map(|fixes| fixes_a_slice / fixes);
-        let busy = 1 + SHARDS_A_THREAD * (rayon::current_num_threads() - 1);
+        let threads = rayon::current_num_threads();
+        let busy = if threads == 1 { 1 } else { SHARDS_A_THREAD * threads };
         busy.clamp(fewest, most).clamp(1, SHARDS_MAX)
     }
 
