@@ -1,7 +1,7 @@
 # Merging in place, and the rest of the store's cost
 
 **The goals were missed.** They were 250 ns a point and 30 bytes a vehicle off [the store](the-store.md), and half of its work between a close and the alerts.
-It lost about 130 ns and 15 bytes. The work after a close fell by 45% when healthy, and by about a third after a failover in a backlog.
+It lost about 130 ns and 15 bytes. In the benchmark, the work after a close fell by 45% when healthy, and by about 30% after a failover in a backlog.
 
 ## The problem
 
@@ -38,13 +38,14 @@ These are from single runs beside the build before, and are good to about a fift
 | A merge before the close leaves a spare word for each 64 fixes of a track. A later one writes into that, and moves the next few tracks if it lacks room. | the seal's merge, 28 → 14 ns. It costs a source about 7 bytes. |
 | A page is repacked in place, 32 tracks at a time, and not through a copy of the whole | **no time that could be seen** |
 | All of a vehicle's unusual fixes are sorted and inserted together | **little**: in a backlog, the merges fell by 4% in all |
-| An index of lines, searched by one minimum; IDs as three words; and look-ups of one run while another is packed | packing, about 20 ns; 2 to 6 bytes, since its size is no power of two |
-| A bit for each slot that was lately heard, so that packing reads no head | packing, about 10 ns. Part of that comes back in the verdicts. |
-| Prefetching long IDs | most of the further 70 ns with UUIDs |
-| Doubtful fixes are judged after the rest of their block | verdicts, about 5 ns |
+| An index of lines, searched by one minimum, and IDs as three words | packing, about 15 ns; 2 to 6 bytes, since its size is no power of two |
+| A bit for each slot that was lately heard, so that packing reads no head | packing, about 5 ns, which come back in the verdicts. On nodes the head had left the cache between the two. |
+| Looking up one run while another is packed | packing, about 10 ns |
+| Prefetching long IDs | not timed by itself. Packing gained 70 ns more with UUIDs than without. |
+| Doubtful fixes are judged after the rest of their block, and heads are prefetched a block ahead | verdicts, about 10 ns together |
 | The bits of slices heard lie apart from the heads, and are tested 16 at a time | sleepers and eviction, 23 → 7 ns |
 | Heads of 16 bytes with those bits, in an allocation of just 4 KiB | 8 bytes |
-| An inbox shrinks to a quarter after a merge, and grows back in one step | 15 bytes on a source just after the close, which is when a node needs most. It costs about 4 ns. |
+| An inbox shrinks to a quarter after a merge, and grows back in one step | by calculation, 15 bytes on a source just after the close, which is when a node needs most. It costs about 4 ns. |
 | Narrow tracks' arithmetic in a frame of their own, with no wrapping; 16 lanes; no bounds checks in the loads | segments, about 25 ns |
 | Picks on explicit vectors | segments, 20 ns |
 | `revise` through the lanes, and splicing in place | in a backlog, 30 → 12 ns |
@@ -53,7 +54,7 @@ These are from single runs beside the build before, and are good to about a fift
 ## The roofline
 
 A core of this machine changed memory in place at 18 GB/s, and a random line cost 6 to 10 ns with prefetches. So a repack's floor is 9 ns a track, and three copies' merges need about 22 ns a point, and 30 to sort and append.
-They take three times that. One copy's 57 ns are about: repacking 20, appending and testing smoothness 14, sorting 9, receipts 10, and inserting 4. No part is over twice its own floor by instructions.
+They take three times that. One copy's 57 ns are about: repacking 20, appending and testing smoothness 14, sorting 9, receipts 10, and inserting 4.
 
 The generator's trackers report every 1 to 30 s, so half of the tracks have ten fixes or fewer, and one in eight has over 32. Each loop over a track's length is then mispredicted.
 
@@ -63,7 +64,7 @@ The generator's trackers report every 1 to 30 s, so half of the tracks have ten 
 - **That it is then bound by instructions.** A third fewer in the repack and the append gave about 5%.
 - Runs of 24 words in the repack, and of 16 stamps in the lanes, suit a fleet that reports every 8 s. On the mixed fleet, 32 is no slower.
 - Prefetching from the second cache into the first, a few tracks ahead, gave nothing.
-- Receipts in the order of slots at first cost 40 ns more, since the pages had pushed the rows out of the cache. An arrival now carries all that a receipt needs.
+- Receipts in the order of slots at first cost 25 ns more, since the pages had pushed the rows out of the cache. An arrival now carries all that a receipt needs.
 - **Long runs of prefetches into the nearest cache are mostly dropped.** In a small test, a random line cost 41 ns in runs of 128, 20 ns with prefetches into the second cache, and 12 with one of those for each row.
   Yet packing was slower with one for each row, since the work between two was too long for their address translations to overlap.
 - An inbox that grew in four steps cost 10 ns in copying.
@@ -72,14 +73,14 @@ The generator's trackers report every 1 to 30 s, so half of the tracks have ten 
 
 ## scan
 
-Its shards had about 1,600 vehicles. On one thread, one shard of 200,000 was 7% quicker than 30, mostly in clustering and chaining. Now there are four a thread, one for a lone thread, and none with over 262,144 fixes a slice.
+Its shards had about 1,600 vehicles. On one thread, one shard of 200,000 took a tenth less than 120, reading aside. Now there are four a thread, one for a lone thread, and none with over 262,144 fixes a slice.
 A lone shard's rows are not dealt.
 
 SCAN
 
 ## What is left
 
-1. **Early merges on the copies that are no source.** Their inboxes would be small at the peak, for 10 bytes on each, and a failover would find little to merge. It costs about 6 ns a copy.
+1. Segments are not made inside the merge. A new source would save one read of its tracks.
 2. A copy that merges as it folds in a slice keeps 10 s of fixes that expire at once: up to 7 bytes. The search for sleepers would have to read the inbox, or do without those fixes.
 3. Both judgements' segments in one pass share their loads and three of five curves: about 25 ns, for 12 bytes at the peak.
 4. Records have 24 bytes, and a UUID 48 more. IDs at one stride for a whole shard would save 7 bytes, or 35 and a miss.
