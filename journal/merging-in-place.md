@@ -76,7 +76,8 @@ The generator's trackers report every 1 to 30 s, so half of the tracks have ten 
 Its shards had about 1,600 vehicles. On one thread, one shard of 200,000 took a tenth less than 120, reading aside. Now there are four a thread, one for a lone thread, and none with over 262,144 fixes a slice.
 A lone shard's rows are not dealt.
 
-SCAN
+**It still misses its goal of 2.2M fixes a second.** 600 s of `continent` at 200,000 vehicles took 9.8, 9.4 and 9.2 s of user time on one thread, against 12.9, 12.6 and 12.1 s at `3bd1bf76`.
+That is 1.6M a second against 1.2M, in pairs on one core of the busy machine, with the same events. It includes gains in routes and clusters. The profile is flat: segments are the largest part, at about a tenth.
 
 ## What is left
 
