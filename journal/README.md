@@ -58,6 +58,7 @@ found it, its cause, the fix and what that cost.
 | [slice-pipeline](slice-pipeline.md) | Stages under a coordinator, run again whole after a failure. Its barriers are **replaced** by dataflow. |
 | [dataflow](dataflow.md) | Starting each task as soon as its input has come. Its pause in ingest, the *hush*, is **replaced** by admission. |
 | [alerts-first](alerts-first.md) | Running long jobs by their deadlines, and holding heavy ingest until the alerts are out. |
+| [the-kills-slice](the-kills-slice.md) | Filling the idle cores when the coordinator dies, and why 12M vehicles fell behind afterwards. |
 | [hedging](hedging.md) | Starting a second attempt before a silent node is known to be dead. |
 | [uneven-machines](uneven-machines.md) | Giving less work to nodes that are slower, or have just come back. |
 | [slow-machines](slow-machines.md) | One measure of lag, which takes a slow node's leads and work away. |

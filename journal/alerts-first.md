@@ -66,7 +66,7 @@ Their limits are 10 s, 30 s and 768 MiB. In `overload`, the ordinary client once
 
 ## What is left
 
-The kill's slice takes 1.88 s, against 0.4 s for the prototype's stages. These are the next steps, by what that run's profile says they cost.
+The kill's slice takes 1.88 s, against 0.4 s for the prototype's stages. These were the next steps, by what that run's profile says they cost. [The kill's slice](the-kills-slice.md) takes up 1, 3 and 4.
 
 1. **Let a new coordinator's triage wait until the slice is out:** 0.95 core-seconds on the node that was last, or about 0.4 s. A low priority is not enough, so the readers' jobs and `read::groups::rebuild_share` belong in the schedule. An SOS must not wait for that.
 2. **Keep the survivors' work.** A new attempt scatters all twelve shards again, and the dead node's four start from nothing: 0.5 core-seconds of segments, 0.9 of routes and 0.3 of scattering and sending. It is not built. Only the last part can be kept, and a backlog changes much of it.

@@ -47,8 +47,9 @@ KINDS = [
     ("computing: page faults", r"asm_exc_page_fault|madvise"),
     (
         "computing: storing fixes",
-        r"ingest_backlog|store_backlog|Shard>::merge|take_packed",
+        r"shard::merge|prepare_views|Shard>::merge|take_packed",
     ),
+    ("computing: feed, triage", r"read::evidence|control::alerts"),
     ("computing: sleepers", r"::sleepers::"),
     (
         "computing: archive",
