@@ -17,6 +17,7 @@ was late, and the checks of `convoy bench` passed. It needs Linux and 32 cores, 
 import argparse
 import collections
 import json
+import math
 import os
 import re
 import signal
@@ -267,8 +268,11 @@ def measure(cluster: Cluster) -> bool:
     start = options.start or int(time.time()) + 10
     death = start + options.calm_s
     duration_s = options.calm_s + 2 * options.fault_s - WARM_UP_S
+    # `bench` reads the alerts from the first three, which must not fail together.
+    firsts = cluster.urls[:: math.ceil(options.nodes / 3)]
+    urls = firsts + [it for it in cluster.urls if it not in firsts]
     flags = (
-        f"--preset=peak --url={','.join(cluster.urls)} --vehicles={options.vehicles} "
+        f"--preset=peak --url={','.join(urls)} --vehicles={options.vehicles} "
         f"--batch={options.batch} --in-flight=32768 --late-s-max=44 --start={start} "
         f"--warm-up-s={WARM_UP_S} --duration-s={duration_s}"
     ).split()
