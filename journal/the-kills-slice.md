@@ -11,8 +11,8 @@ The floor is that table's too: 0.15 s by bandwidth, and 0.4 s by the prototype's
 |---|---|---|
 | While every core has a pressing job, each job is bound to a core (`seats.rs`). | Both of a node's jobs shared one core in 215 of the 1,335 spans of 40 ms in which both ran, and the other core was idle for 60% of those. At 12M it was 872 of 3,570. | 1 span of 1,097 |
 | Routes are looked at in the gaps between stages, as jobs that give way to those. | They began after the second round, and ended 184 ms after the chaining. | They end 270 ms *before* it. |
-| A new coordinator loads triage once the alerts are out. | Triage, the groups and the feed took 610 core-ms. | 90 are left, which are the feed's. |
-| The last pass before a close begins by how long the first took, and how many fixes have come since. | It began 0.3 s before the close, and in a backlog never reached the routes. | It begins at 0.55 s. After the close, segments take 400 core-ms for 600, and routes 650 for 970. |
+| A new coordinator loads triage once the alerts are out. | Triage, the groups and the feed took 610 core-ms. | 140 are left. |
+| The last pass before a close begins by how long the first took, and how many fixes have come since. | It began 0.3 s before the close, and in a backlog never reached the routes. | It begins at about 0.55 s. After the close, segments take 400 core-ms for 600, and routes 650 for 970. |
 | A part no longer renumbers its pieces, and fetches their labels for all sources together, from south to north. | 18 ns a point, and 120 core-ms for the labels alone | 7 ns |
 | A source notes the keys that it revises, and keeps no copy of the segments that it has sent. | 5 ns a point to compare, and 32 bytes a segment | 2.4 ns, and none |
 | The second judgement keeps only each segment's key and one bit. The first's pasts are freed after its second round. | Both were alive at the peak, a second after the close. | 32 and about 13 bytes a segment, by their sizes |
@@ -58,20 +58,37 @@ So each slice's early work began late, and nearly all of it fell after the close
 
 Sending snapshots cost the survivors little. The returning node got no part in a slice until it had caught up, as intended.
 
-RESULT12
+## 12M afterwards
+
+This build has all of the above, and also the merges in place, the quicker looks, the cheaper door and the savings of memory that were made meanwhile. So the gain is theirs too.
+
+| 12M vehicles | `3bd1bf76` | `f9f2e976`, and giving back only the excess of memory |
+|---|---|---|
+| the kill's slice | 3.1 s | **1.35 s** |
+| the six after it, while the third node is away and returns | 3.8 to 17.4 s | **0.9 to 1.3 s** |
+| largest node at any time, of 6,553 MiB | 6,539 | 5,785 |
+| timely fixes late | 43,547 | none |
+| fixes given up | 32.7M | **3.6M** |
+
+**So 12M is not shown to hold.** In the last 2 s before the kill, all three nodes were idle and got nearly no fixes. More then came at once than the sender's 512 MiB could hold. That gap also spared the kill's slice some of its backlog.
+
+The gap began at the instant of the other followers' merge, so we suspected that. A second, shorter run watched the generator. It had a gap of 1 s before that merge and none at it, the nodes' sockets were empty,
+and the generator used both of its two cores throughout the backlog. We infer that it needs more at this size. The run says nothing else: from 4 to 18 s after the kill, fsyncs on the shared disk took up to 2.7 s, one slice took 3.0 s, and 28M fixes were given up.
 
 ## Not built
 
 | option | why |
 |---|---|
 | Keep the survivors' parcels after a death | It would save about 0.3 core-seconds. But the backlog changes 40% of the segments after they are sent, and six parts do not share out over four cores. |
-| Share the dead node's leads evenly | The same election gave 2 and 2 in one run, and seemingly 4 and 0 in another. The difference is 0.25 core-seconds on one node, mostly for a new leader's heads, which have since been made cheaper. |
+| Share the dead node's leads evenly | By the survivors' CPU, the same election shared them evenly in one run, and not in another. The difference is 0.25 core-seconds on one node, mostly for a new leader's heads, which have since been made cheaper. |
 | Replay the labels before the close | 0.12 core-seconds, or 30 ms. It would hold about 40 bytes for each vehicle through the clustering. |
 | Put the pauses of `spare_time.rs` in the schedule | They are zero once a cluster is near its limit, so they delay no slice there. |
 | Give upkeep the system's idle class, which would also part the jobs | Under a lasting overload, checkpoints would starve. |
 | Bind each thread for good | A lone job could then not leave a core that another program has. |
 
 ## What is left
+
+Neither the 1 s at 8M nor a whole run at 12M is shown. Both need three runs on a quiet machine, with `--verify` and four cores for the generator.
 
 1. **The dead node's shards start from nothing,** and the first stage takes half of the slice. Only standbys avoid that, and [they cost too much](alerts-first.md#figures).
 2. **The chaining has four barriers,** and its cores are idle for 0.36 core-seconds, now that the routes are done before it.

@@ -14,8 +14,8 @@ It exits with 0 if the fleet holds: every alert came within 2 s of its close, no
 a second before its close was late or given up, and the checks of `convoy bench` passed. It exits
 with 1 if not, and with 2 if it could not measure. The route model needs --warm-up-s 1800 to grow.
 
-It needs Linux and 8 cores, and takes 9 minutes. With --trace, which also needs `perf` and root,
-`scripts/bench-time.py` can then say where the time went.
+It needs Linux and 8 cores, or 10 from 12M vehicles on, and takes 9 minutes. With --trace, which also
+needs `perf` and root, `scripts/bench-time.py` can then say where the time went.
 """
 
 import argparse
@@ -43,7 +43,7 @@ ALERT_MS_MAX = 2000
 OUTAGE_S = 40
 MIB = 1 << 20
 # A profile ends so long after the kill.
-TRACE_AFTER_KILL_S = 30
+TRACE_AFTER_KILL_S = 70
 
 
 def parse_options() -> argparse.Namespace:

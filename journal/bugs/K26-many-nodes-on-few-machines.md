@@ -15,6 +15,21 @@ But changes of coordinator delayed alerts by up to 10.03 and 21.5 s, and 6 and 3
 [Such a change now costs far less](../changing-the-coordinator.md). In one run on thirty machines, the slowest alert took 1.66 s, and no fix was late.
 
 **What remains.** No failure is known. That run has not been repeated, and no run of that size has paused the coordinator or cut it off.
+The benchmark can now do both. These runs are still to be made, as root on a quiet machine of 32 cores:
+
+    scripts/bench-large.py target/release/convoy --vehicles 8000000 --coordinator pause --verify
+    scripts/bench-large.py target/release/convoy --vehicles 8000000 --coordinator cut --verify
+
+It has only been tried small, with 100,000 vehicles on three cores that compilers also used, one run each. No timely fix was late in any.
+
+| fault | nodes | slowest alert before any fault; after | `verify` |
+|---|---|---|---|
+| cut, at `3bd1bf76` | 60 | 4.3; 3.6 s | passed, with no events yet |
+| cut | 36 | 0.8; 1.6 s | passed, with no events yet |
+| pause | 36 | 0.8; 1.1 s | not run |
+| pause | 36 | 0.2 s; **none arrived** | passed |
+
+In the last, the cluster published every slice, but the benchmark read none after the machine's death. Its three readers were all on the first machine, which we infer was the one killed. They are now on three.
 
 **No expected failure** can be written, since nothing is known to fail. The doubt is about real processors and handshakes at 990 nodes, and the simulation has neither.
 It does now cut off the coordinator of 72 nodes, in `node/tests/simulation/succession.rs`. One other takes over and stays, and the slowest alert takes 0.3 s.
