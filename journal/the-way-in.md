@@ -112,7 +112,7 @@ The node's share is the fixed cost of 50 waves a second. Waves of 60 ms would cu
 | passing two thirds of all rows on to their leaders | 90, estimated from a profile | [Senders now deal to leaders.](senders-deal.md) |
 | the kernel, for peers' sockets and wake-ups | 135 | Half of those bytes are detection's. The engine's `yield_now` makes one more `epoll_wait` a turn. |
 | the log's writes and fsyncs, in a young cluster | 90 | Allocate segments beforehand. |
-| Tokio, calls and Raft, spread thinly | 200 | Fewer messages: [one patch](experiments/fewer-messages.patch) gave 2%. |
-| copies between the gateway's parts and the entry | 25 | Let a `Part` hold `Bytes`, let `pack` write behind the command, and let a note's body be several slices. |
+| Tokio, calls and Raft, spread thinly | 200 | [A wave now takes fewer messages.](one-wave.md) |
+| copies between the gateway's parts and the entry | 25 | Let a `Part` hold `Bytes`, and let `pack` write behind the command. |
 | copies in `rustls`, and a WebSocket's fragments | 35 | Read a frame straight into its body. |
 | a single position | 60 µs | Answer the three paths for positions before axum, box the rare branches of `save`, and keep the last keys' mapping between requests. |
