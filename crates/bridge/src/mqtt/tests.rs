@@ -38,8 +38,8 @@ struct Cluster {
     /// When the wall clock was first read.
     began: Arc<OnceLock<Instant>>,
     saved: Arc<Mutex<BTreeSet<Vec<u8>>>>,
-    /// Each alarm that it has been sent, whatever it answered.
-    deliveries: Arc<Mutex<Vec<Fix>>>,
+    /// Each alarm that it has been sent, whatever it answered, and when that was.
+    deliveries: Arc<Mutex<Vec<(Fix, Timestamp)>>>,
 }
 
 impl Cluster {
@@ -49,12 +49,20 @@ impl Cluster {
             + self.began.get_or_init(Instant::now).elapsed()
     }
 
-    /// How many have neither the ID nor the bridge's time of an earlier one.
+    /// How many delivery IDs it has been sent.
+    fn ids(&self) -> usize {
+        let deliveries = self.deliveries.lock().unwrap();
+        BTreeSet::from_iter(deliveries.iter().map(|(fix, _)| fix.alarms.delivery())).len()
+    }
+
+    /// How many have neither the ID nor the bridge's time of an earlier one. Only a fresh time counts.
     fn pages(&self) -> usize {
         let (mut ids, mut times_ms) = (BTreeSet::new(), BTreeSet::new());
-        let is_new = |fix: &&Fix| {
+        let is_new = |(fix, arrival): &&(Fix, Timestamp)| {
+            let is_fresh = (arrival.as_millisecond() - fix.time_ms).abs() <= RelayTime::FRESH_MS;
             ids.insert(fix.alarms.delivery().expect("each alarm has an ID"))
                 && (fix.alarms.dating() != Dating::Bridge
+                    || !is_fresh
                     || (!RelayTime(fix.time_ms).alike().any(|it| times_ms.contains(&it))
                         && times_ms.insert(fix.time_ms)))
         };
@@ -68,6 +76,7 @@ impl Transport for Cluster {
     }
 
     fn dial(&self, _: usize, _: SendOptions, mut line: Line) -> BoxFuture<'static, ClientError> {
+        let cluster = self.clone();
         let (Self { urls, saved, deliveries, .. }, mut frame) = (self.clone(), 0);
         let serve = async move {
             if urls == ["down"] {
@@ -80,7 +89,9 @@ impl Transport for Cluster {
                 let Ok(Some(rows)) = timeout(BEAT, line.frames.recv()).await else { continue };
                 let mut answer = IngestAnswer::default();
                 for (index, (vehicle, fix, _)) in rows.iter().enumerate() {
-                    deliveries.lock().unwrap().extend((!fix.alarms.is_empty()).then_some(fix));
+                    if !fix.alarms.is_empty() {
+                        deliveries.lock().unwrap().push((fix, cluster.now()));
+                    }
                     if vehicle.starts_with(b"stuck") && !urls.contains(&"sound") {
                         answer.refused.push(Refusal::new(index, Code::PutOff, String::new()));
                     } else {

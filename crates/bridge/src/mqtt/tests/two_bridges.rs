@@ -48,8 +48,8 @@ async fn serve(cluster: &Cluster, flags: &[&str], runs: &[Range<u64>], traffic: 
     }
 }
 
-/// How often two bridges page, which run at these seconds.
-async fn pages(runs: [&[Range<u64>]; 2], traffic: &[Published]) -> usize {
+/// The cluster behind two bridges, which have run at these seconds.
+async fn after(runs: [&[Range<u64>]; 2], traffic: &[Published]) -> Cluster {
     let folder = tempfile::tempdir().unwrap();
     let spool = format!("--spool={}", folder.path().display());
     let cluster = Cluster { urls: &["sound"], ..Cluster::default() };
@@ -58,7 +58,11 @@ async fn pages(runs: [&[Range<u64>]; 2], traffic: &[Published]) -> usize {
         serve(&cluster, &flags[0], runs[0], traffic),
         serve(&cluster, &flags[1], runs[1], traffic)
     );
-    cluster.pages()
+    cluster
+}
+
+async fn pages(runs: [&[Range<u64>]; 2], traffic: &[Published]) -> usize {
+    after(runs, traffic).await.pages()
 }
 
 const ALWAYS: &[Range<u64>] = &[Range { start: 0, end: 600 }];
@@ -68,7 +72,8 @@ async fn two_bridges_give_each_press_one_id_whatever_its_clock() {
     for reports_until_s in [0, 30, 600] {
         for time_s in [None, Some(20), Some(9_000)] {
             let traffic = traffic(reports_until_s, &[21, 22, 47, 300].map(|s| (s, time_s)));
-            assert_eq!(pages([ALWAYS; 2], &traffic).await, 4, "{reports_until_s} {time_s:?}");
+            let cluster = after([ALWAYS; 2], &traffic).await;
+            assert_eq!((cluster.ids(), cluster.pages()), (4, 4), "{reports_until_s} {time_s:?}");
         }
     }
 }
@@ -80,7 +85,8 @@ async fn a_bridge_that_returns_gives_the_presses_of_its_absence_the_others_ids()
     let stuck = traffic(20, &[30, 70, 300, 450].map(|s| (s, Some(30))));
     let untimed = traffic(600, &[30, 70, 71, 300, 450].map(|s| (s, None)));
     for (traffic, presses) in [(timed, 1), (stuck, 4), (untimed, 5)] {
-        assert_eq!(pages([ALWAYS, absent], &traffic).await, presses);
+        let cluster = after([ALWAYS, absent], &traffic).await;
+        assert_eq!((cluster.ids(), cluster.pages()), (presses, presses));
     }
 }
 
