@@ -159,9 +159,9 @@ impl Sleepers {
         let pausing = pausing.finish();
         if pausing.iter().next().is_some() {
             self.table.defer(move |table| {
-                pausing
-                    .iter()
-                    .for_each(|(id, track)| table.follow(id, unpack_track(track), &slices));
+                for (id, track) in pausing.nearly_sorted() {
+                    table.follow(id, unpack_track(track), &slices);
+                }
             });
         }
     }

@@ -28,6 +28,18 @@ impl Pairs {
     pub fn iter(&self) -> impl Iterator<Item = Pair<'_>> {
         pairs_in(&self.0)
     }
+
+    /// By their IDs' first 16 bytes. Edits in this order find their leaves in the cache.
+    pub fn nearly_sorted(&self) -> impl Iterator<Item = Pair<'_>> {
+        let (mut rest, mut keys) = (&self.0[..], Vec::new());
+        while let (start, Some((id, _))) = (self.0.len() - rest.len(), take_pair(&mut rest)) {
+            let (mut head, len) = ([0; 16], id.len().min(16));
+            head[..len].copy_from_slice(&id[..len]);
+            keys.push((u128::from_be_bytes(head), start));
+        }
+        keys.sort_unstable();
+        keys.into_iter().filter_map(|(_, start)| take_pair(&mut &self.0[start..]))
+    }
 }
 
 impl PairsWriter {
@@ -87,7 +99,7 @@ fn split_around<'a>(leaf: &'a [u8], id: &[u8]) -> [&'a [u8]; 3] {
     let mut rest = leaf;
     loop {
         let (before, from) = leaf.split_at(leaf.len() - rest.len());
-        match take_pair(&mut rest).map(|(other, value)| (other.cmp(id), value)) {
+        match take_pair(&mut rest).map(|(other, value)| (other.iter().cmp(id), value)) {
             Some((std::cmp::Ordering::Less, _)) => {}
             Some((std::cmp::Ordering::Equal, value)) => return [before, value, rest],
             _ => return [before, &[], from],
