@@ -61,6 +61,7 @@ pub struct Cluster {
     pub machines: usize,
     /// The servers that nodes are given as seeds when they start.
     pub seeds: Mutex<Range<usize>>,
+    settings: Settings,
     founding_nodes: usize,
     auto_init: bool,
     history_limits: HistoryLimits,
@@ -106,6 +107,11 @@ impl Cluster {
         let mut cluster = Self::new(seed, 3, 1, usize::MAX);
         cluster.servers[2].memory_bytes_max = memory_bytes_max;
         cluster.found_on(3).await
+    }
+
+    /// Founds a cluster on three machines, with other settings than those that keep a run short.
+    pub async fn found_with_settings(seed: u64, settings: Settings) -> Arc<Self> {
+        Self { settings, ..Self::new(seed, 3, 1, usize::MAX) }.found_on(3).await
     }
 
     /// Founds a cluster on the first machine alone. The others are not started.
@@ -189,8 +195,16 @@ impl Cluster {
             has_ended: false.into(),
             node: Mutex::default(),
         };
+        // The longest lingering with which so short a duration is still shared between reducers.
+        let settings = Settings {
+            lateness_ms: 15_000,
+            duration_ms: 80_000,
+            linger_slices: 3,
+            ..Settings::default()
+        };
         Self {
             seeds: Mutex::new(0..3),
+            settings,
             founding_nodes: 3,
             auto_init: false,
             history_limits: HistoryLimits::default(),
@@ -241,13 +255,6 @@ impl Cluster {
 
     /// A node with a server's options.
     async fn launch(&self, server: &Server, disk: &SimDisk, calling_from: &str) -> Arc<Node> {
-        // The longest lingering with which so short a duration is still shared between reducers.
-        let settings = Settings {
-            lateness_ms: 15_000,
-            duration_ms: 80_000,
-            linger_slices: 3,
-            ..Settings::default()
-        };
         let config = NodeConfig {
             address: server.address.clone(),
             url: String::new(),
@@ -260,7 +267,7 @@ impl Cluster {
                 .collect(),
             auto_init: self.auto_init,
             founding: Founding {
-                settings,
+                settings: self.settings,
                 nodes: self.founding_nodes,
                 shards: Some(SHARDS),
                 annexes: Some(self.annexes),
@@ -269,7 +276,7 @@ impl Cluster {
             names_lingering: true,
             memory_bytes_max: server.memory_bytes_max,
             // As a real node does, it sets some aside. So it takes a vehicle for each 600 bytes.
-            shard_bytes_max: server.memory_bytes_max / 15 * 13,
+            shard_bytes_max: server.memory_bytes_max / 600 * convoy_node::BYTES_A_VEHICLE as u64,
             vehicles_max: VEHICLES_MAX,
             history_bytes_per_s: None,
             silence: convoy_net::Timing::default().silence,

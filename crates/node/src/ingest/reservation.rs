@@ -17,10 +17,10 @@ use serde::{Deserialize, Serialize};
 use super::queue::TokenHash;
 
 /// What a node needs for a vehicle of one of its copies, at the peak of a slice, without its fixes.
-/// `journal/beyond-capacity.md` says how this and the next are measured.
-const VEHICLE_BYTES: usize = 260;
-/// For each fix that it holds, with its row in the open archive.
-const FIX_BYTES: usize = 13;
+/// `journal/resident-bytes.md` says how this and the next are measured, and `tests/memory.rs` checks their sum.
+const VEHICLE_BYTES: usize = 220;
+/// For each fix that it holds, with its share of the inbox and the receipts.
+const FIX_BYTES: usize = 11;
 /// The fixes that are reserved with each vehicle. One that reports every 8 s has 17 held, by default.
 pub const FIXES_A_VEHICLE: usize = 20;
 pub const BYTES_A_VEHICLE: usize = VEHICLE_BYTES + FIXES_A_VEHICLE * FIX_BYTES;

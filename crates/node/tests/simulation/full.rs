@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use convoy_core::evidence::Ask;
 use convoy_core::{Alarms, Fix, FixBatch, Point, Verdict};
+use convoy_node::BYTES_A_VEHICLE;
 use convoy_service::{Ingested, Service, ServiceError};
 use tokio::time::sleep;
 
@@ -266,7 +267,8 @@ fn long_ids_count_against_the_room_for_vehicles_until_they_are_gone() {
     run_all(0..1, async |seed| {
         let cluster = Cluster::found_with_a_small_node(seed, 7_200_000).await;
         // Once they are gone, where they fell silent takes all the eighth that sleepers may hold.
-        for (id_bytes, room) in [(128, 12_000 * 520 / (520 + 8 * 128)), (24, 12_000 / 8 * 7)] {
+        let beside_long_ids = 12_000 * BYTES_A_VEHICLE / (BYTES_A_VEHICLE + 8 * 128);
+        for (id_bytes, room) in [(128, beside_long_ids), (24, 12_000 / 8 * 7)] {
             sleep(seconds(60.0)).await;
             let mut saved = 0;
             for row in 0..75 {

@@ -205,6 +205,18 @@ impl SimDisk {
             .collect()
     }
 
+    /// What its files take of the process's memory.
+    pub fn memory_bytes(&self) -> usize {
+        let state = self.0.lock();
+        let all = state.names.values().chain(state.durable_names.values());
+        let files = BTreeMap::from_iter(all.map(|file| (Arc::as_ptr(file), file)));
+        let bytes_of = |file: &Arc<Mutex<Content>>| {
+            let Content { bytes, unsynced, .. } = &*file.lock();
+            bytes.capacity() + unsynced.iter().map(|(_, old)| old.capacity()).sum::<usize>()
+        };
+        files.into_values().map(bytes_of).sum()
+    }
+
     /// The path and size of every file that has been opened since the last call.
     pub fn take_opened(&self) -> BTreeMap<String, usize> {
         std::mem::take(&mut self.0.lock().opened)
