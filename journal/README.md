@@ -209,6 +209,7 @@ These are in the order in which they were taken. [Performance](../docs/performan
 | [half-the-cost](half-the-cost.md) | The new pipeline beside 0.6.1, at 8M and 12M vehicles. It reached four fifths. |
 | [baseline](baseline.md) | Version 0.1.0, which later versions are measured against. |
 | [memory](memory.md) | The allocator, and where a node's memory goes. |
+| [resident-bytes](resident-bytes.md) | Every byte of a node at its peak, what took fewer, and the reserve for a vehicle. |
 | [receipts-and-the-pool](receipts-and-the-pool.md) | A count of every resident byte, and encoding the archive from the tracks. |
 | [scan](scan.md) | `convoy scan` against the fastest DBSCAN. |
 | [interfaces](interfaces.md) | The speed of every other way in and out. |

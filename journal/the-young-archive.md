@@ -87,7 +87,7 @@ So the first suspect, the ledger, was innocent. The new store has taken up the f
 
 | | ns | next step |
 |---|---|---|
-| unpacking and sorting the receipts, and joining them with the tracks | 17 | The merge could write receipts in runs by slot, so that they need no sort and no slot. That would also take them from 20 bytes a vehicle to about 12 |
+| unpacking and sorting the receipts, and joining them with the tracks | 17 | Receipts [now lie in runs by slot](resident-bytes.md), which took them from 20 bytes a vehicle to 12. The runs must still be joined |
 | packing | 14 | It goes through rows of 40 bytes twice. Packing from the store's own words would halve it |
 | ordering by ID, and the copy | 13 | Keep the last minute's order, for 4 bytes a vehicle |
 

@@ -1,6 +1,6 @@
 # N630: memory passes its limit after a flood
 
-State: open. The cause is not known, and no fix has been tried.
+State: open. A likely cause has been found and made smaller. The story has not been run again.
 
 **Found by** an independent tester (a model), in both runs of [the check of the promises](../promises-after-the-gate.md).
 
@@ -20,3 +20,7 @@ The peak was 963 MiB on `4185a9b2`, which had saved 17.1 million of the flood's 
 All three nodes rose by about 200 MiB within the same 10 s, about two minutes after the flood and the load had ended, and fell back within 30 s. Both exports had ended 50 s before, though `verify` still ran.
 That points to work that every copy does for one slice, such as dropping the silent vehicles' tracks, and not to the readers. It was not profiled.
 Run C, on `ec96df4f`, had a like step of 160 to 220 MiB on all nodes, 90 s after its load had ended and while exports ran. With `memory` 1,536 MiB, it stayed within the limit.
+
+**The likely cause is the table of sleepers.** We gave one node a million vehicles for 130 s, and sampled its heap. From 70 to 90 s after they stopped, their rows took 103 to 117 bytes each, while their tracks were held for another minute.
+The node rose from 652 to 745 MB. For the story's 1.4 million vehicles, the rows would be about 160 MB. The table is cut down to its room only at a checkpoint.
+With [packed leaves](../resident-bytes.md), the rows take 66 to 86 bytes, and the node rose from 579 to 659 MB. Each is one run.
