@@ -67,7 +67,7 @@ Scrubbing takes turns too, and the control log's files are sized before they are
 
 **Near the limit,** the allocator gives back all free memory four times a second, in pieces of 64 KiB. At 12M that took 6.4 of the survivors' 108 core-seconds after a kill. They now stay below that band.
 [Another rule](experiments/give-back-the-excess.patch) gave back only the excess over 15/16 of the limit, in whole huge pages, and all as before if those did not suffice. **It was left out.**
-With it `burst` passed at 499 MiB, but in `overload` [the coordinators passed their memory](bugs/N820-coordinators-pass-their-memory-in-overload.md). We do not know that it was the cause, and its gain was not timed.
+With it `burst` and `overload` passed, at 499 and 498 MiB, the latter slowly. But the lead moved often, and after that flood [the coordinators passed their memory](bugs/N820-coordinators-pass-their-memory-in-overload.md). We do not know that it was the cause, and its gain was not timed.
 
 ## The whole
 
