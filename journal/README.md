@@ -178,6 +178,7 @@ found it, its cause, the fix and what that cost.
 | [fault-testing](fault-testing.md) | The fault runner, its checker, and each audit of the promises. |
 | [fault-margins](fault-margins.md) | How near each fault scenario comes to its limits. |
 | [dirty-writes](dirty-writes.md) | A tester's repeats, conflicts and late rows against the write path. |
+| [testing-the-second-pipeline](testing-the-second-pipeline.md) | Wild traffic, faults and a full route model against the reworked store, slice and routes. |
 | [fault-results-0.3.0](fault-results-0.3.0.md) | The fault runs and hand checks that release 0.3.0 reported. |
 | [final-check](final-check.md) | Each promise of release 0.4.0, checked at the full load while machines failed. |
 | [final-check-0.5.0](final-check-0.5.0.md) | The last checks of release 0.5.0, and the leads that are left. |
