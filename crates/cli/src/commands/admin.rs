@@ -103,7 +103,8 @@ enum Action {
     /// of the original's objects that it does not need.
     TakeOver {
         /// Go ahead although the original has left no lease in the store, as releases up to 0.5.0 do not.
-        /// It also ends the wait for a dead store after a restore or trust-disk
+        /// It also ends the wait for a dead store after a restore or trust-disk. Until that answers,
+        /// erased vehicles can be read and revoked tokens work, if only the store knows of them
         #[arg(long)]
         without_lease: bool,
         /// Accept that history which only the other cluster has uploaded is deleted, and its later backups spoiled

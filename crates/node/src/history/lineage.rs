@@ -206,7 +206,9 @@ impl Heir<'_> {
         };
         let (journal, catalog) = (stored.list().await?, self.history.catalog());
         // The coordinator has written them, but its store may be another.
-        let is_journaled = catalog.journal_entries().all(|it| journal.contains(&(stored.own, it)));
+        let is_missing = |it: &JournalEntry| !journal.contains(&(stored.own, *it));
+        let missing = Vec::from_iter(catalog.journal_entries().filter(is_missing));
+        let is_journaled = missing.is_empty();
         if is_journaled {
             self.history.state.lock().journaled = catalog.erased.len();
         }
@@ -218,6 +220,10 @@ impl Heir<'_> {
         }
         if journal.contains(&(stored.own, JournalEntry::Fenced)) {
             return Err(unavailable(FENCED));
+        }
+        // This store vouches for the log, so a restore would not warn of an erasure that it lacks.
+        for entry in missing {
+            stored.add(stored.own, entry).await?;
         }
         let keeper = self.history.state.lock().keeper.clone();
         stored.prune(&journal, keeper.map_or(0, |it| it.passed_ms())).await?;

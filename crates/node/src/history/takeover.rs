@@ -129,7 +129,8 @@ async fn go_on_without_store(node: &HistoryNode, fault: Fault) -> Result<()> {
     if is_drill {
         return rejected(format!(
             "this cluster delivers webhooks from here on, but could not take over the objects, \
-             so give the order again later: {fault}"
+             so give the order again later. Until the store answers, vehicles and tokens whose \
+             erasure or revocation only it has are back: {fault}"
         ));
     }
     let logs = waited?;

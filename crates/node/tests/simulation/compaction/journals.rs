@@ -7,6 +7,7 @@ use convoy_detect::shard_of;
 use convoy_history::{JournalEntry, Revocation};
 use convoy_replica::sim::DiskImage;
 use convoy_service::{Order, Service};
+use futures::TryStreamExt;
 use object_store::ObjectStore;
 use tokio::time::sleep;
 
@@ -172,6 +173,27 @@ fn an_erasure_that_a_restore_has_from_the_disks_reaches_the_store() {
         restore(&cluster, &first, Machines::Same).await;
         restore(&cluster, &first, Machines::New).await;
         assert!(!has_private(&cluster).await);
+    });
+}
+
+#[test]
+fn an_erasure_reaches_the_store_although_the_coordinator_has_a_typo_in_its_own() {
+    run_all(0..1, async |_| {
+        let (cluster, store, _) = backed_up().await;
+        let coordinator = cluster.coordinator().unwrap();
+        cluster.crash(coordinator);
+        *cluster.servers[coordinator].other_store.lock() = Some(super::wrong_remote());
+        cluster.start(coordinator).await;
+        sleep(seconds(60.0)).await;
+        let logs = cluster.node(0).unwrap().status().await.unwrap().replicas;
+        assert_eq!(cluster.coordinator(), Some(coordinator));
+        let is_led_elsewhere =
+            |id: &String| logs[1 + shard_of(id.as_bytes(), SHARDS)].leader != logs[0].leader;
+        let vehicle = (0..100).map(|it| format!("v{it}")).find(is_led_elsewhere).unwrap();
+        order(&cluster, Order::Erase { vehicle }).await;
+        sleep(seconds(10.0)).await;
+        let stored: Vec<_> = store.list(None).try_collect().await.unwrap();
+        assert!(stored.iter().any(|it| it.location.as_ref().contains(".erased.")));
     });
 }
 
