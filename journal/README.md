@@ -101,6 +101,7 @@ found it, its cause, the fix and what that cost.
 | [going-back](going-back.md) | The epoch, why a restore turns retention off, expired objects, a lost control log, and a typo in the store. |
 | [a-reboot-is-no-loss](a-reboot-is-no-loss.md) | Why history follows a silent node's votes only after a wait, the call-off, and the pace of copying. |
 | [one-set-of-orders](one-set-of-orders.md) | Why the coordinator alone copies erasures and revocations, and what an answer waits for. |
+| [testing-orders-and-reboots](testing-orders-and-reboots.md) | Orders, restores, reboots and partial reads, tried on the real programs. |
 | [erasure-outlasts-a-restore](erasure-outlasts-a-restore.md) | The journal that a restore replays, drills and takeovers, and what explains a missing object. |
 | [reset-in-the-feed](reset-in-the-feed.md) | Telling every reader that the cluster has gone back, keeping the groups' IDs, and reading past a lost file. |
 | [three-stops](three-stops.md) | A coordinator behind a wrong MTU, a bridge whose node cannot save, and clocks that are slow to read. |
