@@ -12,6 +12,7 @@ The store was a mock. Each story ran once or twice on an overloaded machine, so 
 | A typo in the coordinator's store | [N890](bugs/N890-orders-go-to-a-mistyped-store.md), partly mended. |
 | A backup of 0.6.1, then an erasure and a revocation. Restored by the manual's steps, without systemd: with the journals and no store, and with only the store | All 21,000 other fixes were there, and both orders held. The manual lacked that `--accept-loss` is usual with a store. |
 | Five nodes, one away: a second disk is lost in the wait; the node flaps; it returns with an empty disk; its maintenance runs out, and it is removed | No fix was lost, and the cluster became whole again. |
+| The node is gone for good | Its history had three copies after eight minutes, probably since merges had replaced its files. So the end of the ten minutes was not seen. |
 | An erasure while it is away, and a late return | Never served. The files went, unless another node was away: [N892](bugs/N892-late-returner-keeps-erased-fixes.md). |
 | An empty disk fetches 26 MiB, on `db858c1e` | It took 27 s with `history_pace` at `1MiB`, and 1 s by default. `1KiB` is refused. |
 | Two of six nodes are paused | The map, the search and `nearby` gave the share, as did a tenant's map and search. The export and the command `nearby` failed, as they should. But see [N891](bugs/N891-nearby-waits-for-its-own-vehicle.md). |
