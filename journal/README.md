@@ -117,6 +117,7 @@ found it, its cause, the fix and what that cost.
 | [write-path](write-path.md) | What a fix costs from the socket to the log. |
 | [the-way-in](the-way-in.md) | Reading rows by their shapes, and what is left between a body and the log. |
 | [senders-deal](senders-deal.md) | Sending rows to the leaders of their shards, and what a sender pays that does not. |
+| [testing-the-way-in](testing-the-way-in.md) | An independent test of notes, group commit, direct writes and senders that deal. |
 | [one-wave](one-wave.md) | One note each way and one fsync for a wave, and files past the page cache. |
 | [reservation](reservation.md) | Reserving memory for each token before it is used. |
 | [fan-out](fan-out.md) | Hubs in large clusters, and shards without a leader. |
