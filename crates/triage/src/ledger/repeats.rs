@@ -107,6 +107,7 @@ impl Repeats {
         let (AlarmRow { fix, received_ms }, has_press) = (*row, heeded.each().any(is_press));
         let mut verdict = Verdict { news: Alarms::NONE, is_fresh: false, has_press };
         if self.is_delivered_again(row) {
+            self.forget_disputed_times(&fix);
             return verdict;
         }
         for alarm in fix.alarms.each().filter(|it| heeded.contains(*it)) {
@@ -149,6 +150,8 @@ impl Repeats {
             Delivery { id: id.number(), place: mark(fix), day: (received_ms / DAY_MS) as u16 };
         let kind = usize::from(!fix.alarms.each().any(is_press));
         let earliest_ms = self.presses.first_key_value().map(|it| it.0.0);
+        // A time is weaker proof than an ID, so the other bridge's copy of such a row is judged by itself.
+        let is_presumed_copy = fix.alarms.each().any(|alarm| self.was_relayed(alarm, fix));
         let known = &mut self.deliveries[kind];
         known.retain(|it| Millis::from(new.day.saturating_sub(it.day)) * DAY_MS <= MEMORY_MS);
         if known.iter().any(|it| (it.id, it.place) == (new.id, new.place)) {
@@ -158,26 +161,39 @@ impl Repeats {
         let is_forgotten = self.presses.len() == PRESSES_MAX
             && Some(fix.time_ms) < earliest_ms
             && !fix.has_unset_clock(*received_ms);
-        known.extend((!is_forgotten).then_some(new));
+        known.extend((!is_forgotten && !is_presumed_copy).then_some(new));
         if known.len() > DELIVERIES_MAX[kind] {
             known.pop_front();
         }
         false
     }
 
+    /// Whether a press has been told under a [`RelayTime`] like this row's.
+    fn was_relayed(&self, alarm: Alarms, fix: &Fix) -> bool {
+        let is_known = |time_ms| self.undated.contains_key(&(time_ms, alarm, mark(fix)));
+        fix.alarms.dating() == Dating::Bridge && RelayTime(fix.time_ms).alike().any(is_known)
+    }
+
+    /// Takes a row with a known ID. If its bridge has given it another time than the first did, that
+    /// bridge's next presses could pass for those of the first. Their IDs tell the copies.
+    fn forget_disputed_times(&mut self, fix: &Fix) {
+        let is_agreed = |alarm| self.undated.contains_key(&(fix.time_ms, alarm, mark(fix)));
+        if fix.alarms.dating() == Dating::Bridge && !fix.alarms.each().any(is_agreed) {
+            self.undated.retain(|key, _| (key.0 - fix.time_ms).abs() > 2 * RelayTime::FRESH_MS);
+        }
+    }
+
     /// Whether a press is to be told. It notes the press.
     fn counts(&mut self, settings: &Settings, sent: &Sent) -> bool {
         let Sent { alarm, fix, received_ms } = *sent;
         let key = |place| (fix.time_ms, alarm, place);
-        let is_relayed = fix.alarms.dating() == Dating::Bridge;
-        let is_known = |time_ms| self.undated.contains_key(&(time_ms, alarm, mark(&fix)));
-        if is_relayed && RelayTime(fix.time_ms).alike().any(is_known) {
+        if self.was_relayed(alarm, &fix) {
             return false;
         }
         if fix.alarms.dating() == Dating::Arrival {
             return true;
         }
-        if is_relayed || sent.has_unset_clock() {
+        if fix.alarms.dating() == Dating::Bridge || sent.has_unset_clock() {
             self.undated.insert(key(mark(&fix)), received_ms);
             return true;
         }

@@ -126,6 +126,36 @@ fn a_press_without_a_time_counts_once_if_two_bridges_get_it_within_seconds() {
     }
 }
 
+/// N910. The bridges agree on each press's ID, and either's copy may come first.
+#[test]
+fn a_press_counts_though_one_bridge_gives_it_the_time_that_the_other_gave_the_last() {
+    let copy = |id: i64, s: i64, (ahead_s, earlier): (i64, u32)| {
+        let RelayTime(time_ms) = RelayTime::new(fix_at(s + ahead_s).time_ms, earlier).unwrap();
+        sent(Fix::unplaced(Some(time_ms), Alarms::SOS.dated_by(Dating::Bridge)), id)
+    };
+    let one_saw_no_pause = [0, 1, 2, 3].map(|k| (100 + i64::from(k), [(0, k), (0, k + 1)]));
+    let one_clock_is_fast = [100, 104, 108, 112].map(|s| (s, [(0, 0), (2, 0)]));
+    for presses in [one_saw_no_pause, one_clock_is_fast] {
+        // Each bit says which bridge's next copy comes.
+        for order in (0..=u8::MAX).filter(|it| it.count_ones() == 4) {
+            let (mut sent_by, mut now_s) = ([0, 0], 0);
+            let copies = (0..8).map(|turn| {
+                let bridge = usize::from(order >> turn) % 2;
+                let id = sent_by[bridge];
+                let (s, names) = presses[id];
+                (sent_by[bridge], now_s) = (id + 1, s.max(now_s));
+                (now_s, copy(id as i64, s, names[bridge]))
+            });
+            assert_eq!(count(copies), 4, "{presses:?} {order:08b}");
+        }
+    }
+
+    // They agree only on the second ID.
+    let first = [copy(1, 100, (2, 0)), copy(2, 100, (0, 0))].map(|it| (100, it));
+    let second = [copy(3, 104, (0, 0)), copy(3, 104, (2, 0))].map(|it| (104, it));
+    assert_eq!(count([first, second].concat()), 2);
+}
+
 #[test]
 fn a_press_of_a_clock_that_is_ahead_is_raised_once_at_its_own_place() {
     let sos = Fix { time_ms: fix_at(7_300).time_ms, ..placed(100, "sos") };
