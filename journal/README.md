@@ -179,6 +179,7 @@ found it, its cause, the fix and what that cost.
 | [simulation](simulation.md) | Simulating whole clusters from a seed. |
 | [fault-testing](fault-testing.md) | The fault runner, its checker, and each audit of the promises. |
 | [fault-margins](fault-margins.md) | How near each fault scenario comes to its limits. |
+| [testing-presses-and-queues](testing-presses-and-queues.md) | A tester's presses by every way in, changed plans, and convoys that leave a silent yard. |
 | [dirty-writes](dirty-writes.md) | A tester's repeats, conflicts and late rows against the write path. |
 | [testing-the-second-pipeline](testing-the-second-pipeline.md) | Wild traffic, faults and a full route model against the reworked store, slice and routes. |
 | [fault-results-0.3.0](fault-results-0.3.0.md) | The fault runs and hand checks that release 0.3.0 reported. |

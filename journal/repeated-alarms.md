@@ -106,7 +106,7 @@ The bridge that has an anchor does not know whether the other is away with the s
 | **Anchors outlast the bridge** | Built, as a log of 12 bytes a row that is never synced. A stale anchor only gives a name that nobody else does. |
 | **A clock that runs on gives anchors** | Built. A time that follows an earlier one in the session was first told in it, however wrong it is. |
 
-The second name can merge two presses only if they come within 3 s, through different bridges. The gateway keeps it only if it is within 4 s of the arrival, so a bridge's wrong clock misdates nothing by more.
+The second name can merge two presses only if they come within 3 s by the clocks of different bridges, which at first [lost some](bugs/N910-two-bridges-hide-a-timeless-sos.md). The gateway keeps it only if it is within 4 s of the arrival, so a bridge's wrong clock misdates nothing by more.
 It also ends the doubles at the edge of a period.
 
 The two minutes' limit on a resumed session went. It guarded against a run with another spool, but that run cannot have the same anchor, so it cannot have used the same name.
