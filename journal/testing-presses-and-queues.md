@@ -21,7 +21,7 @@ The counts are net for each vehicle, so a double can hide a loss. Only first pre
 In a flood of 3,000 presses, 24 mutes were ended while the webhook's `min_priority` changed every 0.4 s, and two tokens pressed for each of 24 other vehicles. With a killed coordinator and without, each paged once.
 The 23 scripts of fixed bugs that mention an SOS, outside `stress` and `upgrade`, passed. The demo gives convoys.
 
-**The fault scenario `sos` failed its one run,** at `db858c1e`. Two of 88 presses were slow:
+**The fault scenario `sos` failed its one run,** at `db858c1e`. `3bd1bf76` passed its own, later, on a far quieter machine. Two of 88 presses were slow:
 
 | press | took | probable cause, by the logs |
 |---|---|---|
@@ -36,7 +36,9 @@ One of those is a theft from a half in which the truck was never heard. The rest
 ## Queues
 
 In 150 silent yards, 5 to 45 drove off. `scan` equals `reference`, and without the outage it gives the bytes of `3bd1bf76`. Each yard's first convoy comes in the same slice as before.
-A convoy in two packs can now be much later: [N912](bugs/N912-two-packs-from-a-silent-yard-are-held.md).
+
+In 60 more, 20 to 45 left as two packs, 8 to 20 s apart. In 10 of those, N850's fix (`bd926d1f`) reported a pack 14 to 16 minutes later than before, and in two both packs.
+That is the reason to revert it: a hidden convoy costs more than a false one.
 
 ## The bridge's tests
 
