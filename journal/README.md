@@ -189,6 +189,7 @@ found it, its cause, the fix and what that cost.
 | [promises-0.6.1](promises-0.6.1.md) | The last check of the promises for release 0.6.1, and what it left out. |
 | [promises-after-the-gate](promises-after-the-gate.md) | The promises under load and faults, with the alarm ledger and an outage of 40%. |
 | [promises-after-the-new-pipeline](promises-after-the-new-pipeline.md) | The same check on the new store and scheduling, with power losses and light senders beside a heavy load. |
+| [promises-after-one-wave](promises-after-one-wave.md) | The same check after the cheaper store and log, with a backlog at every close, old disks, splits and erasures. |
 | [loaded-upgrade](loaded-upgrade.md) | The upgrade to 0.6.1 with 2 million vehicles. |
 | [rows-of-0.6.0](rows-of-0.6.0.md) | What became of each fault, lead and weak test that was known at release 0.6.0. |
 | [changed-tests-0.6.1](changed-tests-0.6.1.md) | Each test that changed since release 0.6.0, and whether it is as strict. |
