@@ -33,7 +33,10 @@ In 24 of them a part of the rest was reported too. Those were not traced. The fi
 ## A queue that sets off
 
 The row "it has driven off" is for five that leave a silent yard. It did not ask whether the other heard members had set off too, and let go of 30 that were in one cluster with 87 more.
-Now a set is held back if all that is heard of its cut has come along. [The patch](experiments/cuts/coming-along.patch) has the trials, in the reference; [an earlier one](experiments/cuts-and-setting-off.patch) has the first two.
+**The fix below was built, and undone.** It gave up no true convoy on the seeds or on SUMO's traffic. But a second tester's convoys that leave a yard in two packs came [a quarter of an hour late](testing-presses-and-queues.md) in 10 of 60 stories.
+It had mended a third of the false ones, and a missed convoy costs more than a false one. [Its code](experiments/cuts/held-while-all-come-along.patch) is kept, with its property test.
+
+It held a set back if all that is heard of its cut has come along. [The patch](experiments/cuts/coming-along.patch) has the trials, in the reference; [an earlier one](experiments/cuts-and-setting-off.patch) has the first two.
 
 | the row does not hold if | false, of 114 (before: 22) | what it gives up |
 |---|---|---|
@@ -46,7 +49,7 @@ Now a set is held back if all that is heard of its cut has come along. [The patc
 
 SUMO's runs are the six files as they are, and with a fifth and half of the trackers out. Seeds from 2,000 on chose nothing but 5 against 1, where 1 gives 25:
 
-| queues that set off | before | now |
+| queues that set off | before | with the fix |
 |---|---|---|
 | with a false group, of 199 | 41 | 27 |
 | in which nearly all that are heard are one set | | 18. A convoy that leaves a silent yard sends the same fixes, so it is reported |

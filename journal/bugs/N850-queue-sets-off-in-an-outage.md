@@ -1,15 +1,22 @@
 # N850: a standing crowd that moves off during an outage becomes convoys
 
-State: open in part. Found by an independent tester (a model). [Its entry](../outages-on-winding-roads.md#a-queue-that-sets-off) has the cause that is fixed, and the story that cannot be told from a true convoy.
+State: open. Found by an independent tester (a model), in [its own outages](../outages-on-winding-roads.md).
 
-**Steps.** Run [the script](../../tests/known-bugs/open/N850-outages-on-winding-roads.py) with one of the seeds below as `SEEDS`. A queue of 70 to 180 stands, a fifth to seven tenths of its trackers stop, and it drives off as a whole.
-What is left befell 8 of 199 such queues, all of which reach 11 m/s or more within 30 s.
+**Steps.** Run [the script](../../tests/known-bugs/open/N850-outages-on-winding-roads.py) with `SEEDS=114`, or 167. A queue of 70 to 180 stands, a fifth to seven tenths of its trackers stop, and it then drives off as a whole.
 
-| seeds | how it shows |
-|---|---|
-| 268, 465, 590, 2296, 2332, 2359, 2386, 2539, 2695 | A piece is let go before any cut, or in the first two slices of one. The silent are probably still reckoned to stand, so the others seem to have left them. |
-| 199, 2707, 2738 | Its neighbours are heard, mostly within 60 m, and in another cluster. None is missing, so it "has left them". |
+**How it shows.** About 70 s after it sets off, its pieces start as groups, or the crowd's own ID becomes a convoy. That befell 22 of 114 such queues, also on straight roads. In 18 of them this row let a piece go.
 
-`CONVOY_SEEDS=1328..1329 cargo test -p convoy-reference --test outages a_queue` fails too, with trackers at 30 s. It was not traced.
+**Cause.** The definition's row "it has driven off" lets a set go that stood and now moves, if under 16 witnesses are heard. It is meant for five that leave a silent yard.
+It does not ask whether the other heard members have set off too. So it even lets go of 30 that are in one cluster with 87 more.
 
-**To try.** Tell a cut which members are reckoned, as for [N750](N750-slow-trackers-out-on-a-tight-bend.md).
+| the row holds only if | of the 22, mended | what it gives up |
+|---|---|---|
+| the company and the witnesses that stay are at most 50 | 3 | Little: SUMO's events are the same in 16 of 18 runs with and without outages, and in two one start differs. |
+| they are under a quarter of the cut | 15 | A quarter or more of a yard that leaves while all the rest is silent. It would be held back for up to 18 minutes. |
+
+The second pair of stories gives the same input, but for the road: those that are heard could not have left a single file without the silent between them. So one answer must be chosen.
+Neither was adopted, since the first mends little, and the second gives up true convoys. Both are in `journal/experiments/cuts-and-setting-off.patch`.
+
+A third fix [was built and undone](../outages-on-winding-roads.md#a-queue-that-sets-off), since it hid true convoys too. Of 41 false groups in 199 queues, 18 have the same fixes as a convoy that leaves a silent yard.
+
+**To try.** Hold the pieces back only if a silent member stood between them.

@@ -148,20 +148,11 @@ impl Present<'_> {
             return true;
         }
 
-        let is_sample = 4 * all_heard >= cut.members.len();
-        let is_left_behind = |it: &Member| {
-            self.place(it.number).is_some_and(|place| it.place.distance_m(place) <= radius_m)
-        };
-        let have_all_come_along = all_heard >= own.len() + group_size
-            && staying == witnesses
-            && !cut.members.iter().any(is_left_behind);
-        if is_sample && have_all_come_along {
-            return true;
-        }
         let has_set_off = |it: &&&Member| it.stood && is_under_way(self.history, it.number);
         if 2 * own.iter().filter(has_set_off).count() > own.len() {
             return false;
         }
-        is_sample || others.iter().any(|it| first.are_together(it.1.number, set[0]))
+        4 * (company.len() + witnesses) >= cut.members.len()
+            || others.iter().any(|it| first.are_together(it.1.number, set[0]))
     }
 }

@@ -36,8 +36,6 @@ struct Crowd {
     lanes: usize,
     spacing_m: f64,
     speed_mps: f64,
-    /// Until when it stands. It then gains its speed within 30 s.
-    stands_until_s: Option<f64>,
     /// The bend's radius.
     bend_m: f64,
     /// How much faster each lane is than the one before.
@@ -102,7 +100,6 @@ impl Crowd {
             lanes,
             spacing_m,
             speed_mps,
-            stands_until_s: None,
             bend_m: 9_000.0,
             shear_mps: if is_slow && rng.random() { rng.random_range(0.0..0.3) } else { 0.0 },
             wave_m: if is_slow && rng.random() { 10.0 * speed_mps } else { 0.0 },
@@ -126,8 +123,7 @@ impl Crowd {
         let back_m = row as f64 * self.spacing_m;
         let wave_m = self.wave_m * (TAU * (time_s / 90.0 - back_m / 900.0)).sin();
         let speed_mps = self.speed_mps + lane as f64 * self.shear_mps;
-        let driven_s = self.stands_until_s.map_or(time_s, |it| ramped_s(time_s - it, 30.0));
-        let angle = (speed_mps * driven_s - back_m + wave_m) / self.bend_m;
+        let angle = (speed_mps * time_s - back_m + wave_m) / self.bend_m;
         let radius_m = self.bend_m - 4.0 * lane as f64;
         [radius_m * angle.sin(), radius_m * angle.cos()]
     }
@@ -195,7 +191,8 @@ impl Case {
             return self.crowd.place_m(vehicle, time_s);
         };
         // They turn outwards for 15 s, and keep their places in the file.
-        let turned_s = ramped_s(time_s - leave_s, 15.0);
+        let since_s = time_s - leave_s;
+        let turned_s = if since_s < 15.0 { since_s * since_s / 30.0 } else { since_s - 7.5 };
         let from_m = self.crowd.place_m(vehicle, time_s - turned_s);
         let first_m = self.crowd.place_m(0, leave_s);
         let scale = 15.0 * turned_s / first_m[0].hypot(first_m[1]);
@@ -336,12 +333,6 @@ impl Case {
 
 fn settings() -> Settings {
     Settings { routes: false, ..Settings::default() }
-}
-
-/// How long it takes at full speed to get as far as one that has gained that speed evenly.
-fn ramped_s(since_s: f64, ramp_s: f64) -> f64 {
-    let gaining_s = since_s.clamp(0.0, ramp_s);
-    gaining_s * gaining_s / (2.0 * ramp_s) + (since_s - ramp_s).max(0.0)
 }
 
 fn millis(time_s: f64) -> Millis {
@@ -486,50 +477,6 @@ fn silence_on_a_long_bend_makes_no_convoy_of_a_part_of_a_column() {
             return Err(format!("an alert after {} slices: {case:?}", slice - slice_of(0.0)));
         }
         Ok(first_alert(&case.events_without_cuts()).is_some())
-    });
-}
-
-#[test]
-fn a_queue_that_drives_off_in_an_outage_makes_no_convoy_of_its_pieces() {
-    try_all(24, |seed| {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        let mut case = Case::new(seed);
-        let outage = case.outage.as_mut().unwrap();
-        // By then the silent are no longer reckoned to stand.
-        let set_off_s = outage.span_s.start + rng.random_range(40.0..120.0);
-        outage.span_s.end = set_off_s + rng.random_range(60.0..300.0);
-        outage.share = rng.random_range(0.4..0.7);
-        outage.victims = Victims::Scattered;
-        case.end_s = outage.span_s.end + 240.0;
-        case.crowd = Crowd {
-            size: rng.random_range(55..=90),
-            lanes: rng.random_range(1..=2),
-            spacing_m: rng.random_range(15.0..25.0),
-            speed_mps: rng.random_range(3.0..20.0),
-            stands_until_s: Some(set_off_s),
-            shear_mps: 0.0,
-            wave_m: 0.0,
-            ..case.crowd
-        };
-        // If nearly all that are heard drive off as one, they may be a convoy that leaves a silent yard.
-        let heard = case.victims().iter().filter(|is_victim| !**is_victim).count();
-        let has_piece = |slices: &[SliceEvents]| {
-            let mut roster = Roster::default();
-            let first = slices.iter().find_map(|slice| {
-                roster.apply(&slice.events);
-                let convoys = roster.groups.values().filter(|it| it.kind == Kind::Convoy);
-                convoys.map(|it| it.vehicles.len()).min()
-            });
-            first.is_some_and(|size| size + 5 <= heard)
-        };
-        if 4 * heard < case.crowd.size || first_alert(&case.heard().events_without_cuts()).is_some()
-        {
-            return Ok(false);
-        }
-        if has_piece(&case.events()) {
-            return Err(format!("{case:?}"));
-        }
-        Ok(has_piece(&case.events_without_cuts()))
     });
 }
 

@@ -2,14 +2,14 @@
 """An outage makes convoys of a queue that drives off (N850), or of a column on hairpin bends (N851).
 
 Each seed is a crowd on a winding road, which `scan` gets with an outage and without. $SEEDS is a list or a range, such as
-`465,268` or `0..600`. With one seed the events are printed. With $LEAVE, five turn off during the outage.
+`114,167` or `0..600`. With one seed the events are printed. With $LEAVE, five turn off during the outage.
 """
 
 import collections, random
 
 from rules_kit import *
 
-SEEDS = os.environ.get("SEEDS", "465,268,41,24")
+SEEDS = os.environ.get("SEEDS", "114,167,41,24")
 SEEDS = range(*map(int, SEEDS.split(".."))) if ".." in SEEDS else [int(it) for it in SEEDS.split(",")]
 MODE = "leave" if os.environ.get("LEAVE") else "false"
 T0, STEP = 1_780_300_800, 5.0

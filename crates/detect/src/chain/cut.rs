@@ -261,9 +261,6 @@ pub fn holds(settings: &Settings, slice: Slice, fellows: &[Fellow], set: &HashSe
         return true;
     }
     let is_sample = SAMPLE_OF_ONE_IN * (company.len() + witnesses.len()) >= fellows.len();
-    if is_sample && have_all_come_along(settings, &own, &company, &witnesses) {
-        return true;
-    }
     let was_accompanied = others.iter().any(|it| it.first_cluster == own[0].first_cluster);
     !has_set_off(settings, &own) && (is_sample || was_accompanied)
 }
@@ -342,11 +339,6 @@ fn is_in_doubt(
     DOUBTED_BY_ONE_IN * missing >= neighbours.len()
 }
 
-/// How far from a company a witness may be and still stay, if it was so far then.
-fn staying_limit_m(settings: &Settings, then_m: f64) -> f64 {
-    then_m + then_m.min(STRETCH_RADII_MAX * settings.radius_m) + AWAY_RADII * settings.radius_m
-}
-
 /// Whether a company's witnesses are seen elsewhere.
 fn has_left(
     settings: &Settings,
@@ -361,7 +353,8 @@ fn has_left(
     };
     let mut staying = Vec::new();
     for &(then_m, witness) in witnesses {
-        if is_within(witness, staying_limit_m(settings, then_m)) {
+        let limit_m = then_m + then_m.min(STRETCH_RADII_MAX * radius_m) + AWAY_RADII * radius_m;
+        if is_within(witness, limit_m) {
             staying.push(witness.vehicle);
         }
     }
@@ -378,70 +371,9 @@ fn has_left(
     others.iter().filter(is_around).take(away).count() < away
 }
 
-/// Whether a set is a piece of a queue that has driven off as a whole. The `witnesses` are all the heard
-/// fellows outside its company. One that is left behind shows a yard, and a few stragglers show nothing.
-fn have_all_come_along(
-    settings: &Settings,
-    own: &[&Fellow],
-    company: &[&Fellow],
-    witnesses: &[(f64, &Fellow)],
-) -> bool {
-    let places = Places::new(company.iter().filter_map(|it| it.place));
-    let has_moved = |fellow: &Fellow| {
-        fellow.place.is_some_and(|place| fellow.then.place.distance_m(place) > settings.radius_m)
-    };
-    let stays = |fellow: &Fellow, then_m: f64| {
-        fellow.place.is_some_and(|it| places.distance_m(it) <= staying_limit_m(settings, then_m))
-    };
-    company.len() + witnesses.len() >= own.len() + settings.group_size as usize
-        && company.iter().all(|it| has_moved(it))
-        && witnesses.iter().all(|&(then_m, witness)| has_moved(witness) && stays(witness, then_m))
-}
-
 /// Whether most of a set stood when its group was cut, and are now under way.
 fn has_set_off(settings: &Settings, own: &[&Fellow]) -> bool {
     let stood = |fellow: &Fellow| fellow.then.gait == Gait::Stood;
     let count = own.iter().filter(|it| stood(it) && is_under_way(settings, it.moving)).count();
     2 * count > own.len()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whether the first ten of a silent yard of 60 are held back, once they have driven 1 km north. So many
-    /// more are heard, in one cluster, and have driven so far.
-    fn are_ten_held(others_driven_m: &[f64]) -> bool {
-        let names = Vec::from_iter((0..60_u8).map(|number| [number]));
-        let fellow = |number: usize| {
-            let then = Point::from_degrees(48.0, 11.0).moved_m([0.0, -10.0 * number as f64]);
-            // Those next to the ten are silent.
-            let other_m = number.checked_sub(20).and_then(|it| others_driven_m.get(it).copied());
-            let driven_m = if number < 10 { Some(1_000.0) } else { other_m };
-            let unheard_in = driven_m.is_none().then_some(0);
-            Fellow {
-                cut: Some(CutId { slice: 0, last: 107, tag: 0 }),
-                vehicle: &names[number],
-                key: 0,
-                then: Share { place: then, gait: Gait::Stood, unheard_in },
-                place: driven_m.map(|it| then.moved_m([0.0, it])),
-                moving: if driven_m > Some(0.0) { 10 } else { 0 },
-                first_cluster: 0,
-                cluster: driven_m.map_or(crate::cells::NO_LABEL, |_| Label::from(number >= 10)),
-                heads_a_crowd: false,
-            }
-        };
-        let fellows = Vec::from_iter((0..60).map(fellow));
-        holds(&Settings::default(), 0, &fellows, &names[..10].iter().map(|it| &it[..]).collect())
-    }
-
-    #[test]
-    fn a_set_that_drives_off_is_held_only_if_all_that_are_heard_come_along() {
-        let five_and = |sixth_m| [1_000.0, 1_000.0, 1_000.0, 1_000.0, 1_000.0, sixth_m];
-        assert!(are_ten_held(&five_and(1_000.0)));
-        assert!(!are_ten_held(&five_and(0.0)), "one is still in the yard");
-        assert!(!are_ten_held(&five_and(-1_000.0)), "one has gone the other way");
-        assert!(!are_ten_held(&[1_000.0; 4]), "a few follow it");
-        assert!(!are_ten_held(&[]), "it has left a silent yard");
-    }
 }
