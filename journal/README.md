@@ -12,6 +12,7 @@ found it, its cause, the fix and what that cost.
 |---|---|
 | [group-definition](group-definition.md) | How "five vehicles within 60 m for 3 minutes" became an exact rule. Extended by judging-again. |
 | [slow-trackers](slow-trackers.md) | Mean positions, which find convoys whatever their trackers' rates; suspect groups. |
+| [judging-every-fix](judging-every-fix.md) | Why a guarded load is judged by every fix, and not by the two around a slice's end. |
 | [judging-again](judging-again.md) | Judging a slice a second time, lingering groups and early warnings. |
 | [unheard-is-not-gone](unheard-is-not-gone.md) | Holding back the pieces into which silence cuts a crowd. |
 | [outages-on-winding-roads](outages-on-winding-roads.md) | A tester's outages: queues that set off and hairpins still give false convoys. |
@@ -201,6 +202,7 @@ found it, its cause, the fix and what that cost.
 | [verify-in-pieces](verify-in-pieces.md) | Making `verify` keep up. |
 | [measuring](measuring.md) | How the benchmark measures, and how its sender retries. |
 | [ci-time](ci-time.md) | Where the time of `.ci/run` goes. |
+| [contradictions-0.6.1](contradictions-0.6.1.md) | Nineteen places where the manual of 0.6.0 disagreed with itself. |
 | [contradictions](contradictions.md) | Twenty places where the manual disagreed with itself, and how each was settled. |
 
 ## Measurements

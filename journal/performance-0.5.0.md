@@ -130,5 +130,5 @@ That backlog is overload. It made 866,000 positions `late` that had been sent in
 - A node that is too small for its load refuses its shards' positions until it has room. A returning node installs large snapshots one at a time.
 - A merge needs room for four times its input, and a running export holds retention back. So does a change of leader, for 8 s.
 - After an outage of 20 to 75 s, a true silence is raised up to `gap_ms_max` later. A new place that no vehicle has been seen to leave raises four halts, not two.
-- Triage does not run while the clocks are doubted after a long stop. Judging a gap in the fixes more strictly, and looking for halts after an outage, raise [some false alerts](README.md#known-issues) that 0.4.0 did not.
+- Triage does not run while the clocks are doubted after a long stop. Judging a gap in the fixes more strictly, and looking for halts after an outage, raise some false alerts that 0.4.0 did not.
 - A shard's first erasure after a restore copies all the objects that it has inherited.

@@ -28,6 +28,8 @@ The 23 scripts of fixed bugs that mention an SOS, outside `stress` and `upgrade`
 | the first | 18.8 s | It is sent as two copies of a shard are killed. If it is saved just before, it waits for its own shard, which the promise allows and the scenario does not. |
 | the 74th | 3.5 s | The machine stalled: a node reported itself slow, and two others took 2.3 s to start. |
 
+On a calmer machine, the same build then passed the unchanged scenario with seeds 1 to 6, each press within 0.27 s. Neither cause is confirmed, and the race of the first press remains.
+
 ## Changed plans
 
 Of 2,400 trucks that creep, park, circle or sleep in a yard while its plan changes, `scan` misjudged 819 before N852's fix, and 123 after it.

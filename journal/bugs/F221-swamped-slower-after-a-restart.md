@@ -27,7 +27,7 @@ with no other work: the two commits in turn, four times each, with seeds 1 to 3 
 Alerts are no later. Recovery takes about 3 s longer, which may be F51's cost. Each commit ran its own fault runner, whose loads differ a little.
 
 **Cause.** Inferred, not traced: the three nodes' one core was shared with other programs. In both runs over 10 s, the late slice closed just after a node had come back, and the coordinator logged a stage that took too long.
-That is the [known fault](../../docs/guarantees.md#known-fault) of cores that are not the node's own. [Two causes](refusals-starve-on-a-slow-core.md#winning-the-alerts-back) were later found and removed.
+That is the [known fault](../../docs/guarantees.md#known-fault) of cores that are not the node's own. [Two causes](refusals-starve-on-a-slow-core.md) were later found and removed.
 
 **Expected failure.** `open_f221_a_flood_of_slow_shards_leaves_no_queue_for_a_seal_to_wait_behind` shows one cause. Its bar was half of the first flood's saved fixes. With [alerts first](../alerts-first.md) it passed that narrowly on one build, and gave 39% on a later one, so the bar is now the goal of nine tenths. The late alerts themselves show only now and then, in `convoy-faults run swamped --timed`.
 

@@ -11,3 +11,5 @@ The control log's lead changed hands over twenty times, mostly while no node cal
 
 **Not known:** whether it needs that rule or the busy machine. No other build ran beside it. [An earlier rule](../beyond-capacity.md) had a like effect on the lead, at 529 MiB.
 Only nodes that had coordinated grew, which points to triage beginning anew on a flood of two million vehicles. It may also be [N630](N630-memory-passes-its-limit-after-a-flood.md). [The heap sampler](../resident-bytes.md) would tell.
+
+`db858c1e`, which lacks that rule, passed the scenario on cores of its own, at 536 MiB and with a recovery of 5.7 s. Its peaks during the exports were not read.
