@@ -213,7 +213,7 @@ These are in the order in which they were taken. [Performance](../docs/performan
 |---|---|
 | [cost-of-the-gate](cost-of-the-gate.md) | The fixes after 0.6.1, timed beside it at the brief's load. |
 | [where-the-time-goes](where-the-time-goes.md) | A slice's phases at 8M vehicles, beside the hardware's limit. It is made again after each big change. |
-| [half-the-cost](half-the-cost.md) | The new pipeline beside 0.6.1, at 8M and 12M vehicles. It reached four fifths. |
+| [half-the-cost](half-the-cost.md) | The new pipeline beside 0.6.1, at 8M and 12M vehicles. A point's CPU fell to 0.80, and then to 0.65. |
 | [baseline](baseline.md) | Version 0.1.0, which later versions are measured against. |
 | [memory](memory.md) | The allocator, and where a node's memory goes. |
 | [resident-bytes](resident-bytes.md) | Every byte of a node at its peak, what took fewer, and the reserve for a vehicle. |
