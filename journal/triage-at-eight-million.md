@@ -15,3 +15,8 @@ Those who may follow a guarded truck are found by the same code, with larger squ
 | Ask the cells, which have every segment sorted by place | Not built. Segments are cleaned and gone after their slice, and triage must give the same answer when it is hours behind. |
 | Skip tracks by their narrow form's corner | Not built. That box is 23 km wide, and alerts are where the vehicles are. |
 | Finer squares, and bits before the map | Chosen. |
+
+**Its own gain.** In [two profiles at 8M](where-the-time-goes.md#after-the-second-pass), the counting fell from 164 to 67 ns a point. Each is one run, and only the first machine was busy, so up to a tenth of the first figure may be that.
+Half of what is left is finding each track's fixes around the slice's end. A large shard's counting also gives way to a close now, which was not timed.
+
+Triage's own machine and the feed take 102 ns, nearly all on the coordinator. That profile is flat: no function has over 6.

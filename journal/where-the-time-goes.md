@@ -114,3 +114,54 @@ Acknowledgements took 69 ms typically, 2.2 s for the slowest 1%, and 3.8 s at mo
 **Why the last were last: more work again.** The new coordinator was idle for 0.12 core-seconds, and the other node waited for it for 1.39. The coordinator spent 0.95 on the feed and triage, mostly on rebuilding the groups and loading triage's state.
 That work has the lowest priorities, but still took half of a core. We infer that the system had put both of the slice's threads on the other core.
 Two of the healthy slices ran on two nodes, since the third had found its share of the common disk slow.
+
+## After the second pass
+
+This is commit `c167384d`, with [merges in place](merging-in-place.md), [one fsync a wave](one-wave.md), [senders that deal](senders-deal.md), [cheaper routes](cheaper-routes.md), [cheaper counts](triage-at-eight-million.md) and [the changes to the kill's slice](the-kills-slice.md).
+It is **one run**, with `--healthy-s 60 --back-s 30`, on a machine that ran nothing else. No timely fix was late or given up.
+
+| from the close to the client | took | the limit | times the limit |
+|---|---|---|---|
+| healthy: half, and the last of 6 slices | 0.38; 0.58 s | 0.05 s | 8 |
+| the kill's slice | **1.09 s** | 0.15 s | 7 |
+| the next two | 0.62; 0.60 s | 0.07 s | 9 |
+
+| the kill's slice, ms after the close | over | 50% | 90% | last | core-ms until then | of them idle |
+|---|---|---|---|---|---|---|
+| sealed, and changes sent | 12 shards | 336 | 553 | 577 | 2,304 | 236 |
+| clustered | 2 nodes | 667 | 697 | 697 | 480 | 72 |
+| stitched and labelled | 2 nodes | 713 | 744 | 744 | 192 | 76 |
+| nominated | 2 nodes | 858 | 875 | 875 | 520 | 76 |
+| chained | 2 nodes | 991 | 999 | 999 | 496 | 94 |
+| at the client | | | | 1,091 | 368 | 118 |
+
+The first phase is now over half of the slice, and is flat: storing, segments, scattering, routes, parsing, and Raft with its calls take about 0.3 core-seconds each. The routes end before the chaining.
+Acknowledgements took 52 ms typically, 0.86 s for the slowest 1%, and 1.4 s at most.
+
+### A healthy point, by stage
+
+These are the samples of the 60 healthy seconds, sorted by their stacks. The first column is one run of `3bd1bf76` beside busy compilers, in an incremental build.
+Stages that hardly changed moved by -8 to +22% between the two, so read no small difference as a gain.
+
+| ns a point, all three copies | `3bd1bf76` | `c167384d` |
+|---|---|---|
+| HTTP, TLS and sockets at the gateway | 103 | 112 |
+| parsing, checking and dealing | 105 | 118 |
+| peers' TLS and sockets | 150 | 98 |
+| Raft, calls, tasks and wake-ups | 180 | 117 |
+| the log's writes | 59 | 39 |
+| packing | 110 | 72 |
+| verdicts, and applying | 116 | 63 |
+| merges, with their sorting | 208 | 186 |
+| segments | 161 | 106 |
+| scattering, clustering and chaining | 217 | 206 |
+| advancing labels, and sleepers | 57 | 27 |
+| routes, with advancing trips | 211 | 98 |
+| encoding the archive | 193 | 178 |
+| files, checkpoints and history | 106 | 71 |
+| triage's counts | 164 | 67 |
+| triage, the feed and the control log | 115 | 102 |
+| **all** | **2,255** | **1,660** |
+
+Half of 0.6.1's cost is about 1,500. The largest items are those that every copy repeats: merging and encoding the archive take 364 ns, where the prototype's store and blocks took 93 for two copies.
+So the next step is still [the archive's blocks in slot order](the-young-archive.md), or one copy that encodes for all.
