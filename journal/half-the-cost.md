@@ -166,3 +166,9 @@ The script prints its verdict after `verify`. So the third run's count of timely
 - **No run's events were compared with the reference.** We left `verify` too little time at 12M, and should have run it at 8M, where it takes about 300 s. The planted convoys showed no fault in the eight runs that printed a verdict.
 - Later commits were not measured. One of them, `c167384d`, changes the rule for groups.
 - The runs again lasted six minutes, with 20 s of healthy CPU and a node down for 20 s. 16M and the [other goals above](#not-checked) were not measured.
+
+## One run with its events checked
+
+`c167384d` ran alone on a 32-core machine, once, with 8M vehicles and `--seed 47 --warm-up-s 290 --healthy-s 20 --down-s 20 --back-s 30 --verify`. **It held:** `verify` passed, in 388 s, and no timely fix was late or given up.
+The kill's slice was the slowest, at 1,071 ms. A point cost 1,773 ns, and the largest node had 3,384 MiB while healthy and 3,773 at most. Acknowledgements took 1.06 s at the 99th percentile, and the killed node was ready after 18.1 s.
+The run lasted seven minutes, and the route model was nearly empty.
