@@ -16,6 +16,7 @@ found it, its cause, the fix and what that cost.
 | [judging-again](judging-again.md) | Judging a slice a second time, lingering groups and early warnings. |
 | [unheard-is-not-gone](unheard-is-not-gone.md) | Holding back the pieces into which silence cuts a crowd. |
 | [outages-on-winding-roads](outages-on-winding-roads.md) | A tester's outages: queues that set off and hairpins still give false convoys. |
+| [queues-and-yards](queues-and-yards.md) | More fixes of those that lost, and packs that a silent yard hid. |
 | [reducers-and-the-reference](reducers-and-the-reference.md) | Four ways in which reducers judged a cut otherwise than the reference. |
 | [rates-on-one-page](rates-on-one-page.md) | Holding every rule to its stated error rates. |
 | [changing-settings](changing-settings.md) | Changing the detection settings of a running cluster. |
@@ -23,6 +24,7 @@ found it, its cause, the fix and what that cost.
 | [storing-in-bulk](storing-in-bulk.md) | Judging a fix from a short summary, storing in bulk, and checkpoints of trips as outcomes. |
 | [the-store](the-store.md) | Inboxes and one merge a slice, in place of storing each fix by itself; quick cleaning. Extended by merging-in-place. |
 | [merging-in-place](merging-in-place.md) | Room for the seal's merge, an index of lines, quicker segments, and why the merge stays far above its floor. |
+| [last-trims](last-trims.md) | Four small gains in the archive and in triage's counts, prefetches that gave nothing, and why local trims cannot halve a point's cost. |
 | [slice-cost](slice-cost.md) | What a slice costs to detect, and each attempt to lower it. |
 | [cell-plan](cell-plan.md) | Cutting the map into cells, and what crosses their edges. |
 | [clustering-kernel](clustering-kernel.md) | Finding neighbours and clusters within a cell. Extended by strips. |
@@ -102,6 +104,7 @@ found it, its cause, the fix and what that cost.
 | [going-back](going-back.md) | The epoch, why a restore turns retention off, expired objects, a lost control log, and a typo in the store. |
 | [a-reboot-is-no-loss](a-reboot-is-no-loss.md) | Why history follows a silent node's votes only after a wait, the call-off, and the pace of copying. |
 | [one-set-of-orders](one-set-of-orders.md) | Why the coordinator alone copies erasures and revocations, and what an answer waits for. |
+| [testing-the-last-fixes](testing-the-last-fixes.md) | Other stores, a late returner's files, `nearby` and a full shard, tried on the real programs. |
 | [testing-orders-and-reboots](testing-orders-and-reboots.md) | Orders, restores, reboots and partial reads, tried on the real programs. |
 | [erasure-outlasts-a-restore](erasure-outlasts-a-restore.md) | The journal that a restore replays, drills and takeovers, and what explains a missing object. |
 | [reset-in-the-feed](reset-in-the-feed.md) | Telling every reader that the cluster has gone back, keeping the groups' IDs, and reading past a lost file. |
@@ -114,7 +117,7 @@ found it, its cause, the fix and what that cost.
 |---|---|
 | [admission](admission.md) | Today's ingest: one admission window and one batch interval. |
 | [alerts before fixes](alerts-before-fixes.md) | A first try at holding fixes back for a large slice. **Replaced** by alerts-first. |
-| [beyond-capacity](beyond-capacity.md) | The limits on vehicles, the allocator near its limit, and twice the fleet that fits. |
+| [beyond-capacity](beyond-capacity.md) | The limits on vehicles, the allocator near its limit, twice the fleet that fits, and a backlog in no special order. |
 | [write-path](write-path.md) | What a fix costs from the socket to the log. |
 | [the-way-in](the-way-in.md) | Reading rows by their shapes, and what is left between a body and the log. |
 | [senders-deal](senders-deal.md) | Sending rows to the leaders of their shards, and what a sender pays that does not. |
@@ -149,6 +152,7 @@ found it, its cause, the fix and what that cost.
 | [triage](triage.md) | Priorities, tags, and alerts on groups that are not convoys. |
 | [triage-as-a-function](triage-as-a-function.md) | Triage as a state machine over the sealed input, and the corpus that scores its rules. |
 | [one-past-for-all-rules](one-past-for-all-rules.md) | One stamped past of tags, plans, zones, mutes and weights, in place of six partial ones. |
+| [two-changed-tests](two-changed-tests.md) | Whether the tests of long IDs and of fragments are as strict as before. |
 | [sleepers](sleepers.md) | A table of where each vehicle fell silent, in place of the guard's search of history. |
 | [silences-by-fix-times](silences-by-fix-times.md) | Gaps, outages, refusals and setting off, judged the same for any tracker; and when the first day begins. |
 | [stated-accuracy](stated-accuracy.md) | Holding an `exit` against its fixes' accuracy, at no cost to other fixes. |
@@ -191,6 +195,7 @@ found it, its cause, the fix and what that cost.
 | [promises-after-the-gate](promises-after-the-gate.md) | The promises under load and faults, with the alarm ledger and an outage of 40%. |
 | [promises-after-the-new-pipeline](promises-after-the-new-pipeline.md) | The same check on the new store and scheduling, with power losses and light senders beside a heavy load. |
 | [promises-after-one-wave](promises-after-one-wave.md) | The same check after the cheaper store and log, with a backlog at every close, old disks, splits and erasures. |
+| [promises-0.7.0](promises-0.7.0.md) | The check for release 0.7.0, with mixed and dirty input, merges of history, and an SOS that waited for a file. |
 | [loaded-upgrade](loaded-upgrade.md) | The upgrade to 0.6.1 with 2 million vehicles. |
 | [rows-of-0.6.0](rows-of-0.6.0.md) | What became of each fault, lead and weak test that was known at release 0.6.0. |
 | [changed-tests-0.6.1](changed-tests-0.6.1.md) | Each test that changed since release 0.6.0, and whether it is as strict. |
@@ -226,6 +231,7 @@ These are in the order in which they were taken. [Performance](../docs/performan
 | [against-0.5.0](against-0.5.0.md) | The work on cost, timed against 0.5.0. |
 | [performance-0.5.0](performance-0.5.0.md) | The figures of releases 0.5.0 and 0.4.0. |
 | [eight-million](eight-million.md) | Eight million vehicles on three small machines. |
+| [nine-machines](nine-machines.md) | Nine small machines in three zones, through the death of a zone and a power cut. |
 | [scaling-again](scaling-again.md) | Release 0.2.0 on up to 30 machines. Dataflow corrects its diagnosis. |
 | [a-thousand-machines](a-thousand-machines.md) | Release 0.2.0 on 1,000 machines. |
 | [ingest-and-cells-again](ingest-and-cells-again.md) | A search for more points a core, which found almost nothing. |
@@ -238,3 +244,6 @@ These are in the order in which they were taken. [Performance](../docs/performan
 | [detection-cost](detection-cost.md) | What detection cost in that build. |
 | [wake-ups](wake-ups.md) | What wake-ups cost in it. |
 | [memory-and-writes](memory-and-writes.md) | Its memory and its writes to disk. |
+| [thirty-minutes](thirty-minutes.md) | 8M vehicles for half an hour, with merges, a retention and a death at the end, and what stops 12M. |
+| [release-0.7.0](release-0.7.0.md) | Release 0.7.0 beside 0.6.1 and 0.1.0, and 1,000 nodes with 8M vehicles. |
+| [the-release-check](the-release-check.md) | The loaded upgrade to 0.7.0, its dependencies' advisories, and why its manual was not halved. |

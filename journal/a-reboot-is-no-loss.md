@@ -23,7 +23,7 @@ The move itself is the old one. A move already ended only once the newcomer had 
 - **`maintenance`** sets that time, earlier or later, before or during the absence.
 - **The call-off.** A node that returns takes its stand-ins' places back, even if they have begun to fetch.
 - **A late return.** If the moves have ended, the node keeps the files of its former logs until the cluster is at rest, for a day at most. Those logs come back one by one and find them.
-  Keeping every departed log's files for a day lost: they may hold erased fixes, and no status would show that.
+  Keeping every departed log's files for a day lost: they may hold erased fixes, and no status would show that. A late returner's did too, so it now deletes those that their log no longer lists ([N892](bugs/N892-late-returner-keeps-erased-fixes.md)).
 - **The pace.** A piece of a copy costs the lesser of its time at 64 MiB/s and twice the time that it took to fetch and sync. So a quick network and disk are used for half of the time, and busy ones slow it by themselves.
   Merges and uploads stay at 64 MiB/s. `history_pace` sets one rate for all.
 
@@ -46,5 +46,4 @@ The machine's load is the likely cause, but that has not been shown.
 - While history waits, the move is open, so no backup is made and no shard splits.
 - The wait goes by the cluster's real time. Clocks that are stepped back lengthen it.
 - A node that was only cut off for over ten minutes, and has not restarted, deletes the files of the logs that have left it.
-- Until a late returner deletes them, its files may hold fixes that were erased while it was away.
 - The faster pace has not been measured on a real network.

@@ -16,8 +16,8 @@ Five bugs had that one cause.
 
 ## The design
 
-**A rest is a function of the track** (`core/src/rest.rs`): up to four fixes before three slices that have none. They are the last,
-the one before, one 10 s earlier to tell a place from a reflection, and one up to 40 s earlier for a speed. Only times of timely fixes decide it.
+**A rest is a function of the track** (`core/src/rest.rs`): up to four fixes, and at times [a fifth](#a-fifth-fix), before three slices that have none. The four are the last,
+the one before, one 10 s earlier to tell a place from a reflection, and one up to 40 s earlier for a speed. Only timely fixes decide it.
 `scan` and `verify` work it out from whole tracks, and so check the shards' table without sharing it.
 
 **The shard notes rests when it folds in a slice** (`node/src/shard/sleepers/`). All that it needs of the store is
@@ -126,3 +126,43 @@ The two more of 800 that the section above misses are of the first kind, and can
 
 On a cluster, [another script](../tests/known-bugs/stress/fixed/N852-changes-around-thefts.py) changes plans, tags and zones around each truck's trip, kills the coordinator twice, and holds the alerts against a plain model.
 Its first three runs found nothing in 419 breaches that were due. Reading the code found [N852](bugs/N852-stale-place-misjudges-a-new-secure-zone.md). The script caught that only once each truck had a plan before it was shunted.
+
+## A fifth fix
+
+N855's trucks all lack one fix, but not the same one. So it is chosen by shape: **the latest that is less than half as far from the fix of 10 s before as the last is.**
+For a truck that drives, that lies midway. After a reflection, it is the last sound one. If there is none, the fix before that of 10 s is kept, to tell whether that is wild.
+A rest has it only if its tracker reports oftener than every 10 s, and its place changes by over 60 m in the last 10 s. The format is unchanged.
+
+The guard then has three new checks. A fix midway shows a truck under way. Each step out of the yard must be one that it can have driven. Two fixes give a course only if they are not much closer in time than the fix that it judges.
+
+The options were tried on a port of the rule to Python, with trackers of 1 to 5 s. The first column has 19,259 trucks of the tester's stories.
+The second has about 32,000 with reflections of up to 8 s, scattered fixes, or one wild fix, mostly just after parking. Its sample differs from row to row, so each has its own figure for the old rule.
+
+| option | wrong, of the tester's | of the others, before and after | newly wrong among those |
+|---|---|---|---|
+| the old four | 235 | | |
+| four, with the chosen fix in place of the last but one | 176 | 1,722, 860 | 29 |
+| the same, and a fix midway shows a truck under way | 23 | 1,722, 860 | 29 |
+| five | 176 | 1,781, 402 | 11 |
+| five, and under way | 14 | 1,781, 407 | 14 |
+| the same, and each step | 13 | 1,781, 385 | 10 |
+| the same, and no course from close fixes (24,000 others) | 12 | 1,304, 299 | 6 |
+
+Four lose because a jump needs the fixes on both of its sides. Of the last row's six, five are thefts whose wild fixes fell along a course. Over 1,000 others are mended for them.
+The built rule also counts any step that is out of reach against the last fix, which the port does not.
+
+**What failed.**
+
+- Giving a tracker of 10 s a fourth fix in the same way mended about 570 missed thefts among 8,000 of the others. But it invented 17 exits among the tester's, for 12 that it mended. It was left out.
+- Taking the fifth only from the last 8 s gave courses from fixes 1 s apart, and more errors.
+- The first build missed a theft without a wild fix, in one of three runs of the script. Noise on two fixes 2 s apart passed for a course. That led to the third check.
+
+The first build, without the third check, was run on the tester's script with seeds 1, 201 and 202. With a fix every 1 to 5 s, invented exits fell from 36 to 3, and missed thefts from 15 to 4, one of them the new one above.
+No slower tracker's answer changed.
+The final build, with seeds 201, 301 and 302, took invented exits from 32 to 6 and missed thefts from 8 to 1. No theft was newly missed. One of the six is new: a truck that left straight, with 8 m of noise.
+
+**The cost.** A rest with a fifth fix packs into 4 to 6 bytes more, and the others into none. If all of 12 million vehicles had one, that is 72 MB for each copy.
+Choosing a rest's fixes takes 61 to 94 ns for a quick tracker, against about 40 before, once for each silence (the best of 200 loops, on a busy machine).
+
+**What stays.** A truck that covers under about 100 m in its last 10 s may have no kept fix that is 30 m from both ends. It looks like a parked one with noise and a wild fix, so `exit` is raised.
+In the test that befalls 6 of 300 that pull away, against 285 before. The test first asked for none.

@@ -9,7 +9,7 @@ The store was a mock. Each story ran once or twice on an overloaded machine, so 
 | The store hangs, and the restore has the old journals | Both orders held. |
 | The store takes 1.3 s a call | The orders were answered after 1 s, before it had them. They held, since the mock finished the puts. The manual now says so. |
 | `take-over --without-lease` with a dead store | Erased vehicles and revoked tokens were back until 25 s after the store was, at the latest. Status and the manual said so. The order's answer and its help did not, and now do. |
-| A typo in the coordinator's store | [N890](bugs/N890-orders-go-to-a-mistyped-store.md), partly mended. |
+| A typo in the coordinator's store | [N890](bugs/N890-orders-go-to-a-mistyped-store.md), since fixed. |
 | A backup of 0.6.1, then an erasure and a revocation. Restored by the manual's steps, without systemd: with the journals and no store, and with only the store | All 21,000 other fixes were there, and both orders held. The manual lacked that `--accept-loss` is usual with a store. |
 | Five nodes, one away: a second disk is lost in the wait; the node flaps; it returns with an empty disk; its maintenance runs out, and it is removed | No fix was lost, and the cluster became whole again. |
 | The node is gone for good | Its history had three copies after eight minutes, probably since merges had replaced its files. So the end of the ten minutes was not seen. |

@@ -44,6 +44,8 @@ A district that alone overfills the model is given up, and then nobody is judged
 That is acceptable: so dense a district fits in 4 MiB, and the default is a quarter of a node's memory. With 1,500 vehicles and 150 depots it fits in 1 MiB.
 **But status does not say that districts have been given up.** Only the share that can be scored falls, for ten days, or for three after the bound is raised. A count of them in `routes`, with a warning, would tell the operator what to do.
 
+That was N880. Status now has `routes.districts_given_up`, and a line that names the remedy. It is not among the `problems`, since a large fleet's model is full by design, and the warning would never end.
+
 ## The changed test
 
 `bounds::a_full_model_stays_in_its_bound_as_it_learns_and_keeps_a_busy_district_whole` is as strict as the test that it replaced in `60ddc482`, by reading. The range of bytes, the round trip through a checkpoint

@@ -12,7 +12,8 @@ sending its backlog in 10 s. For release 0.5.0, add --post and a later --generat
 
 It exits with 0 if the fleet holds: every alert came within 2 s of its close, no fix that was sent
 a second before its close was late or given up, and the checks of `convoy bench` passed. It exits
-with 1 if not, and with 2 if it could not measure. The route model needs --warm-up-s 1800 to grow.
+with 1 if not, and with 2 if it could not measure. The warm-up is not judged, so a long run, in which
+the route model grows and history is merged, needs a long --healthy-s: see journal/thirty-minutes.md.
 
 It needs Linux and 8 cores, or 10 from 12M vehicles on, and takes 9 minutes. With --trace, which also
 needs `perf` and root, `scripts/bench-time.py` can then say where the time went.
@@ -30,6 +31,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
@@ -63,6 +65,7 @@ def parse_options() -> argparse.Namespace:
     add("--post", action="store_true", help="send by POST, not over a stream")
     add("--verify", action="store_true", help="end with CONVOY's `verify`")
     add("--retain", help="how long fixes are kept, such as 10min")
+    add("--expire-after-s", type=int, help="apply --retain once, so long into the load")
     add("--warm-up-s", type=slices, default=290, help="(%(default)s)")
     add("--healthy-s", type=slices, default=60, help="(%(default)s)")
     add("--down-s", type=slices, default=70, help="0 kills no node (%(default)s)")
@@ -79,6 +82,8 @@ def parse_options() -> argparse.Namespace:
         parser.error("--trace needs --keep")
     if options.healthy_s <= 0 or options.back_s <= 0:
         parser.error("--healthy-s and --back-s must be above 0")
+    if options.expire_after_s is not None and not options.retain:
+        parser.error("--expire-after-s needs --retain")
     options.generator = options.generator or options.convoy
     return options
 
@@ -177,7 +182,13 @@ class Cluster:
 
     def order(self, command: str, *words: str) -> bool:
         line = [self.options.convoy, command, "--url", self.urls, *words]
-        return self.spawn(command, self.spare_cores, line).wait() == 0
+        # The load is over when `verify` runs, so it may have the nodes' cores too.
+        cores = self.cores if command == "verify" else self.spare_cores
+        return self.spawn(command, cores, line).wait() == 0
+
+    def retain(self, period: str) -> None:
+        if not self.order("admin", "retain", period, "--only=fixes"):
+            raise RuntimeError("the retention was refused")
 
     def get(self, node: int, path: str) -> bytes | None:
         port = self.options.port + node
@@ -290,7 +301,7 @@ class Run:
             raise RuntimeError("`bench` did not start")
         cluster.watch("warm-up", self.warm)
         profile = self.start_profile() if self.options.trace else None
-        phases = [cluster.watch("healthy", self.trouble)]
+        phases = [self.stay_healthy()]
         if self.backlog:
             phases.append(cluster.watch("outage", self.trouble + OUTAGE_S))
         if self.options.down_s:
@@ -301,6 +312,27 @@ class Run:
         if profile and profile.wait(timeout=60):
             raise RuntimeError("`perf` failed")
         return phases
+
+    def stay_healthy(self) -> Phase:
+        if self.options.expire_after_s is None:
+            return self.cluster.watch("healthy", self.trouble)
+        with ThreadPoolExecutor(1) as pool:
+            watching = pool.submit(self.cluster.watch, "healthy", self.trouble)
+            self.expire_once()
+            return watching.result()
+
+    def expire_once(self) -> None:
+        """Frees the disk once. A short retention that stayed on would stop the merging of
+        history early, and delete the fixes that `verify` needs beside its checkpoint of routes."""
+        cluster = self.cluster
+        time.sleep(max(0, self.start + self.options.expire_after_s - time.time()))
+        kept_from = cluster.status()["fixes_retained_from"]
+        cluster.retain(self.options.retain)
+        while cluster.status()["fixes_retained_from"] == kept_from:
+            if time.time() + SLICE_S > self.trouble:
+                raise RuntimeError("no fixes expired in the healthy time")
+            time.sleep(SLICE_S)
+        cluster.retain("forever")
 
     def kill_coordinator(self) -> list[Phase]:
         cluster = self.cluster
@@ -335,16 +367,29 @@ def print_figures(report: Any, phases: list[Phase]) -> None:
     print(f"slowest alert: {report['alerts']['close_to_alert_ms']['max']:.0f} ms")
 
 
+def describe(faults: dict[str, int]) -> str:
+    return ", ".join(f"{count} {what}" for what, count in faults.items() if count)
+
+
+def verify(cluster: Cluster) -> bool:
+    """Also prints which slices and events it has compared."""
+    if cluster.options.retain:
+        # Retention would overtake the check.
+        cluster.retain("forever")
+    began, passed = time.time(), cluster.order("verify")
+    print((cluster.folder / "verify.log").read_text(), end="")
+    print(f"verify: {'passed' if passed else 'FAILED'} in {time.time() - began:.0f} s")
+    return passed
+
+
 def measure_cluster(cluster: Cluster) -> bool:
     options = cluster.options
     for node in NODES:
         cluster.start(node)
     if not cluster.order("status", "--wait", "90"):
         raise RuntimeError("the cluster did not form")
-    if options.retain and not cluster.order(
-        "admin", "retain", options.retain, "--only=fixes"
-    ):
-        raise RuntimeError("the retention was refused")
+    if options.retain and options.expire_after_s is None:
+        cluster.retain(options.retain)
     run = Run(cluster)
     phases = run.play()
     report = json.loads((cluster.folder / "report.json").read_text())
@@ -361,12 +406,10 @@ def measure_cluster(cluster: Cluster) -> bool:
         "near misses reported": len(planted.get("near_misses_reported", [])),
     }
     if options.verify:
-        began, passed = time.time(), cluster.order("verify")
-        print(
-            f"verify: {'passed' if passed else 'FAILED'} in {time.time() - began:.0f} s"
-        )
-        faults["failure of verify"] = int(not passed)
-    found = ", ".join(f"{count} {what}" for what, count in faults.items() if count)
+        # It can take longer than the load, and may be cut short.
+        print("before verify:", describe(faults) or "no fault", flush=True)
+        faults["failure of verify"] = int(not verify(cluster))
+    found = describe(faults)
     print(
         f"{report['vehicles']} vehicles:", f"DO NOT HOLD: {found}" if found else "hold"
     )

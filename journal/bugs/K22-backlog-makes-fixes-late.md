@@ -39,6 +39,9 @@ Figures of `bench` for a backlog are now those of a sender that orders it, and n
 
 **What is left.** Late fixes are now [kept](../late-positions.md), so they are missing from the events, but not from history. Nothing has changed for other senders: a carrier's own, a plain `send` and the bridge. And a fix with a second or two left can still lose the lottery.
 
+**At the target's load it no longer shows.** With 8M vehicles, the kill in the backlog and a sender that [keeps no order](../beyond-capacity.md#a-backlog-in-no-special-order), no fix was late that had a second to spare, in three runs.
+1,300 to 1,900 were that had less. The lottery itself is unchanged, and the steeper backlog above was not run again.
+
 **Tried, and failed: a last look.** [The patch](../experiments/last-look.patch) sends the fixes within 10 s of their close ahead of the rest of their request. And it reads a request that is about to be refused,
 to save those fixes, at up to four times the shards' pace. In the model, 215 requests were late in place of 645. On real nodes it was worse in all three pairs of runs.
 

@@ -14,13 +14,16 @@ State: partly fixed
 But changes of coordinator delayed alerts by up to 10.03 and 21.5 s, and 6 and 3,591 timely fixes ended as `late`.
 [Such a change now costs far less](../changing-the-coordinator.md). In one run on thirty machines, the slowest alert took 1.66 s, and no fix was late.
 
-**What remains.** No failure is known. That run has not been repeated, and no run of that size has paused the coordinator or cut it off.
-The benchmark can now do both. These runs are still to be made, as root on a quiet machine of 32 cores:
+**What remains.** With 1,000 nodes on one machine and 8M vehicles, **an alert took 4.0 s** in the slice that closed as a paused coordinator woke. The goal is 2 s, and the cause is not known.
+With the coordinator cut off, the slowest took 1.8 s, but no groups were being reported yet. No fix was late in either. Those are [one run each](../release-0.7.0.md#the-second-attempt), with `--any-node`, and without `verify`.
+[Three runs on busy cores](N978-sender-hangs-with-a-thousand-nodes.md#on-real-nodes) all missed the goal, and two had no coordinator before any fault. The run on thirty machines has not been repeated, nor made with a pause or a cut.
 
-    scripts/bench-large.py target/release/convoy --vehicles 8000000 --coordinator pause --verify
-    scripts/bench-large.py target/release/convoy --vehicles 8000000 --coordinator cut --verify
+These runs are still to be made with the sender's fix, as root on a quiet machine of 32 cores. Keep the logs:
 
-It has only been tried small, with 100,000 vehicles on three cores that compilers also used, one run each. No timely fix was late in any.
+    scripts/bench-large.py target/release/convoy --vehicles 8000000 --batch 1000 --coordinator pause --verify --keep pause
+    scripts/bench-large.py target/release/convoy --vehicles 8000000 --batch 1000 --coordinator cut --verify --keep cut
+
+Before that, the script was tried small, with 100,000 vehicles on three cores that compilers also used, one run each. No timely fix was late in any.
 
 | fault | nodes | slowest alert before any fault; after | `verify` |
 |---|---|---|---|
@@ -31,5 +34,5 @@ It has only been tried small, with 100,000 vehicles on three cores that compiler
 
 In the last, the cluster published every slice, but the benchmark read none after the machine's death. Its three readers were all on the first machine, which we infer was the one killed. They are now on three.
 
-**No expected failure** can be written, since nothing is known to fail. The doubt is about real processors and handshakes at 990 nodes, and the simulation has neither.
+**No expected failure** has been written, since the cause is not known. The doubt is about real processors and handshakes at 990 nodes, and the simulation has neither.
 It does now cut off the coordinator of 72 nodes, in `node/tests/simulation/succession.rs`. One other takes over and stays, and the slowest alert takes 0.3 s.

@@ -1,6 +1,6 @@
 # N630: memory passes its limit after a flood
 
-State: open. A likely cause has been found and made smaller. The story has not been run again.
+State: probably fixed. Two shorter replays stayed within what the manual allows, but they were not shown to fail on an older build.
 
 **Found by** an independent tester (a model), in both runs of [the check of the promises](../promises-after-the-gate.md).
 
@@ -24,3 +24,12 @@ Run C, on `ec96df4f`, had a like step of 160 to 220 MiB on all nodes, 90 s after
 **The likely cause is the table of sleepers.** We gave one node a million vehicles for 130 s, and sampled its heap. From 70 to 90 s after they stopped, their rows took 103 to 117 bytes each, while their tracks were held for another minute.
 The node rose from 652 to 745 MB. For the story's 1.4 million vehicles, the rows would be about 160 MB. The table is cut down to its room only at a checkpoint.
 With [packed leaves](../resident-bytes.md), the rows take 66 to 86 bytes, and the node rose from 579 to 659 MB. Each is one run.
+
+**Two replays on `3d8a0a03`,** which also [reserves those rows](../beyond-capacity.md#where-the-cores-are-the-limit), had 290 s of load, and no faults or TLS. The flood was 16 s of a million new vehicles, and all four readers began as the load ended.
+
+| steady vehicles | peaks, MiB; 1,280 are allowed | earlier | most closed slices unpublished |
+|---|---|---|---|
+| 400,000 | 959; 911; 936 | 1,576; 1,406; 1,547 | 2, on busy shared cores |
+| 1,000,000, so that the flood filled the shards | 1,075; 1,001; 992 | 1,273; 1,325; 1,308 | 1 |
+
+The step is still there, of 120 to 140 MiB in the first replay, about 80 s after the load. Both exports ended. `verify` and `verify --triage` were cut off after 210 s, with no result.

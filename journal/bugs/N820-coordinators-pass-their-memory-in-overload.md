@@ -13,3 +13,6 @@ The control log's lead changed hands over twenty times, mostly while no node cal
 Only nodes that had coordinated grew, which points to triage beginning anew on a flood of two million vehicles. It may also be [N630](N630-memory-passes-its-limit-after-a-flood.md). [The heap sampler](../resident-bytes.md) would tell.
 
 `db858c1e`, which lacks that rule, passed the scenario on cores of its own, at 536 MiB and with a recovery of 5.7 s. Its peaks during the exports were not read.
+
+**A like chain of handovers showed at [1.5 times a cluster's fleet](../beyond-capacity.md#figures-at-half-the-size),** on cores of its own and without that rule. Once groups formed, a node passed its `memory`, and the control log's lead moved five times in half a minute.
+A node over its limit hands its leads on. We infer that triage, which begins anew with that lead, then takes the heir over its own. That rule is unchanged. With a sleeper's row reserved for each vehicle and no rows for refused ones, the lead stayed put in two runs.

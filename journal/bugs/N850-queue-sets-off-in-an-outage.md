@@ -19,4 +19,8 @@ Neither was adopted, since the first mends little, and the second gives up true 
 
 A third fix [was built and undone](../outages-on-winding-roads.md#a-queue-that-sets-off), since it hid true convoys too. Of 41 false groups in 199 queues, 18 have the same fixes as a convoy that leaves a silent yard.
 
-**To try.** Hold the pieces back only if a silent member stood between them.
+Holding the pieces back only if a silent member stood between them [lost too](../queues-and-yards.md#n850-a-silent-member-between-the-pieces), in three forms. Each delays true convoys that stood among silent trucks.
+Of 40 false groups in 221 new queues, 18 provably have the same input as a true convoy: the same fixes come if the silent stay parked, and the piece is then a convoy.
+
+The fix of [N965](N965-packs-leave-a-silent-lay-by.md) is the same choice, made for the true convoy. It raised the 22 of 114 to 28, and the 40 of 221 to 46.
+Of 200 queues that [set off in a wave, and stretch](../queues-and-yards.md#an-independent-test), it raised 75 to 106.

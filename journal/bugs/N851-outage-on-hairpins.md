@@ -19,5 +19,7 @@ That gave a false convoy in 10 of 99 such columns. One of 99 on right-angled cor
 
 Distances alone do not tell that story from a hairpin.
 
-**To try.** For the first, choose witnesses that were heading the same way, or those nearest along the crowd's own links. The second needs what [N750](N750-slow-trackers-out-on-a-tight-bend.md) does.
-Either changes what a shard sends of a cut.
+Witnesses that were heading the same way, or were nearest along the crowd's own links, [mend those 5 too](../queues-and-yards.md#n851-witnesses-on-the-same-leg), but only 2 of 15 on new seeds.
+The first changes traffic without an outage, and the second delays a convoy in SUMO's city. No false group of this entry has been shown to have the same input as a true convoy.
+
+**To try.** The second cause needs what [N750](N750-slow-trackers-out-on-a-tight-bend.md) does. That changes what a shard sends of a cut.

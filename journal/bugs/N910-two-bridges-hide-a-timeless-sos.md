@@ -9,4 +9,6 @@ State: fixed. Found by an independent tester (a model), before any release had i
 **Fix.** A row that is a copy only by its time leaves no ID. If bridges agree on an ID and differ on its time, the ledger forgets their recent times.
 The price is a second page if such a row is stored again over 4 s later, and its bridge's ID differs from the other's.
 
+It left [N960](N960-one-press-hides-two-of-another-bridge.md), where the bridges agree on no ID.
+
 **Tests.** `a_press_counts_though_one_bridge_*` in `triage/tests/corpus/alarms.rs`, and [a script](../../tests/known-bugs/bridge/fixed/N910-two-bridges-hide-a-timeless-sos.py).

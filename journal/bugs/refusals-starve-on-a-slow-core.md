@@ -69,3 +69,6 @@ The p99 of acknowledgements was 1.2 s against 1.8 s, in that one run. No test co
 
 The profile gave another lead. Refused vehicles' fixes are repeated until they are late, and are then kept: a quarter of all rows. Detection's threads had 60% of the time, and filing was their largest part.
 A slice that is 3 s late pauses ingest for up to 7 s in 10, and 16M did get 29% of its load saved. Next, try deferring late fixes while slices are overdue.
+
+**That lead was right.** The late fixes of refused vehicles still made the new pipeline collapse, and [five changes](../beyond-capacity.md#where-the-cores-are-the-limit) mended that, in runs of half the size.
+What stays is that at twice its fleet, a cluster refuses nearly everything for 20 to 30 s at a time.

@@ -2,20 +2,25 @@
 
 use anyhow::{Context, Result, ensure};
 use convoy_client::Client;
-use convoy_core::Slice;
-use convoy_reference::Reference;
+use convoy_core::{Millis, Slice};
 use convoy_routes::Checkpoint;
 use convoy_routes::local::Scorer;
-use convoy_service::ClusterStatus;
+use convoy_service::{Charter, ClusterStatus};
+
+/// The earliest `received` time of a fix that trips look at in a slice. They need no warm-up, as
+/// groups do.
+pub fn viewed_from_ms(charter: &Charter, slice: Slice) -> Millis {
+    let settings = charter.settings;
+    let look_back_ms = settings.longest_look_back_ms(&charter.changes);
+    settings.start_of(slice) - look_back_ms - settings.ahead_ms_max
+}
 
 /// Whether the cluster still has the fixes for a check of routes that starts at a slice, and has judged
 /// them by its latest rules.
 pub fn can_start_at(status: &ClusterStatus, slice: Slice) -> bool {
-    let (charter, settings) = (&status.charter, status.charter.settings);
-    let viewed_ms = settings.start_of(slice)
-        - settings.longest_look_back_ms(&charter.changes)
-        - settings.ahead_ms_max;
-    status.retains(Reference::warm_up_from_ms(&settings.longest(&charter.changes), slice))
+    let charter = &status.charter;
+    let viewed_ms = viewed_from_ms(charter, slice);
+    status.retains(viewed_ms)
         && status.erased_before_ms() <= Some(viewed_ms)
         && charter.version_at(slice) == charter.version()
 }

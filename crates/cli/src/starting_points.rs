@@ -37,7 +37,8 @@ impl StartingPoints {
                 &status.charter.settings.longest(&status.charter.changes),
                 slice,
             );
-            can_start_at(status, slice) && status.erased_before_ms() <= Some(from_ms)
+            let can_warm_up = status.retains(from_ms) && status.erased_before_ms() <= Some(from_ms);
+            can_warm_up && can_start_at(status, slice)
         });
         usable.sort_unstable();
         Ok(Self { folder: folder.into(), prefix, usable, tells_restores })

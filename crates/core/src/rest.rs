@@ -1,7 +1,7 @@
 //! Where a vehicle fell silent. A new guard begins with that, and so never searches history.
 //!
 //! A *rest* is a few of the fixes before some slices in a row that have none. It follows from the timely
-//! fixes' times alone, and from no more of them than a shard has in memory when it folds in the last of
+//! fixes alone, and from no more of them than a shard has in memory when it folds in the last of
 //! those slices. So a shard's table and a whole track give the same rests.
 
 use std::ops::Range;
@@ -16,6 +16,8 @@ const QUIET_MS: Millis = 30_000;
 const PLACE_MS: Millis = 10_000;
 /// A speed over this long is not that of one bad fix.
 const SPEED_MS: Millis = 40_000;
+/// Two sound fixes of one place are at most this far apart.
+pub const SAME_PLACE_M: f64 = 2.0 * Fix::USUAL_ERROR_M as f64;
 
 /// How many slices without a fix make a rest.
 pub fn quiet_slices(settings: &Settings) -> Slice {
@@ -37,17 +39,29 @@ pub fn noted_in(settings: &Settings, last: &Fix) -> Slice {
     settings.slice_of(last.time_ms) + quiet_slices(settings)
 }
 
-/// At most four of a track's last fixes: enough to tell where it ends, and whether on the move.
+/// The fix that best tells how a quick tracker got from an earlier place to its last, if those differ.
+///
+/// It is the latest that is less than half as far from that place. That lies midway if the vehicle drove, and is the
+/// last sound one if a reflection threw the rest. If none is, the earlier fix may be wild, and the one before it tells.
+fn witness(track: &[Fix], place: usize) -> Option<usize> {
+    let [from, between @ .., last] = &track[place..] else { return None };
+    let way_m = from.point.distance_m(last.point);
+    if between.is_empty() || way_m <= SAME_PLACE_M {
+        return None;
+    }
+    let near = between.iter().rposition(|fix| from.point.distance_m(fix.point) < way_m / 2.0);
+    near.map(|index| place + 1 + index).or(place.checked_sub(1))
+}
+
+/// At most four of a track's last fixes, and a [`witness`]: enough to tell where it ends, and whether on the move.
 pub fn last_fixes(track: &[Fix]) -> Vec<Fix> {
     let Some(last) = track.last() else { return Vec::new() };
     let for_speed = track.partition_point(|fix| fix.time_ms < last.time_ms - SPEED_MS);
     let for_place = track.partition_point(|fix| fix.time_ms <= last.time_ms - PLACE_MS);
-    let mut chosen = vec![
-        for_speed,
-        for_place.saturating_sub(1),
-        track.len().saturating_sub(2),
-        track.len() - 1,
-    ];
+    let for_place = for_place.saturating_sub(1);
+    let mut chosen = Vec::with_capacity(5);
+    chosen.extend([for_speed, for_place, track.len().saturating_sub(2), track.len() - 1]);
+    chosen.extend(witness(track, for_place));
     chosen.sort_unstable();
     chosen.dedup();
     chosen.into_iter().map(|index| Fix::new(track[index].time_ms, track[index].point)).collect()
@@ -118,6 +132,21 @@ mod tests {
         assert_eq!(rest(0..=500), [460, 490, 499, 500]);
         assert_eq!(rest((0..=510).step_by(30)), [480, 510]);
         assert_eq!(rest((0..=600).step_by(300)), [300, 600]);
+    }
+
+    #[test]
+    fn only_a_quick_tracker_whose_place_changes_at_the_end_has_a_fifth_fix() {
+        let kept = |every_s: usize, east_m: fn(i64) -> i64| {
+            let point = |s| Point::from_degrees(0.0, east_m(s) as f64 / 111_195.0);
+            let track = (0..=40).step_by(every_s).map(|s| Fix::new(1_000 * s, point(s)));
+            Vec::from_iter(last_fixes(&Vec::from_iter(track)).iter().map(|it| it.time_ms / 1_000))
+        };
+        assert_eq!(kept(1, |s| 10 * s.min(33)), [0, 30, 39, 40]);
+        assert_eq!(kept(10, |s| 10 * s), [0, 30, 40]);
+        assert_eq!(kept(1, |s| s * s / 2), [0, 30, 35, 39, 40]);
+        assert_eq!(kept(1, |s| if s > 37 { 200 } else { 0 }), [0, 30, 37, 39, 40]);
+        assert_eq!(kept(5, |s| if s > 30 { 200 } else { 0 }), [0, 25, 30, 35, 40]);
+        assert_eq!(kept(1, |s| if s == 30 { 200 } else { 0 }), [0, 29, 30, 39, 40]);
     }
 
     #[test]

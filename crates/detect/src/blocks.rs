@@ -41,13 +41,3 @@ pub fn get_block(bytes: &mut &[u8], values: &mut [i32]) {
         *value = least.wrapping_add_unsigned(excess);
     }
 }
-
-/// Steps over a block of so many numbers.
-#[inline(always)]
-pub fn skip_block(bytes: &mut &[u8], len: usize) {
-    if len < PACKED_LEN_MIN {
-        return bytes.advance(len * size_of::<i32>());
-    }
-    let (_least, bits) = (bytes.get_i32_le(), bytes.get_u8());
-    bytes.advance(BitPacker4x::compressed_block_size(bits));
-}

@@ -25,6 +25,7 @@ use crate::control::stamps::AskStamp;
 use crate::history::logs::SetHome;
 use crate::history::takeover::{Waivers, take_over};
 use crate::read::paths::ReadPaths;
+use crate::read::tracks::Purpose;
 use crate::topology::{CONTROL, Standing};
 use crate::{Node, ingest, read};
 
@@ -191,7 +192,17 @@ impl Service for Node {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<convoy_service::WholeTracks> {
-        Ok(read::tracks::gather(&self.reads, vehicles, from_ms..until_ms, true).await?)
+        Ok(read::tracks::gather(&self.reads, vehicles, from_ms..until_ms, Purpose::Replay).await?)
+    }
+
+    async fn centre_track(
+        &self,
+        vehicle: Vehicle,
+        from_ms: Millis,
+        until_ms: Millis,
+    ) -> Result<convoy_service::WholeTracks> {
+        let window = from_ms..until_ms;
+        Ok(read::tracks::gather(&self.reads, vec![vehicle], window, Purpose::Search).await?)
     }
 
     async fn tracks(
@@ -200,7 +211,8 @@ impl Service for Node {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<Vec<(Vehicle, Vec<Fix>)>> {
-        Ok(read::tracks::gather(&self.reads, vehicles, from_ms..until_ms, false).await?.tracks)
+        let window = from_ms..until_ms;
+        Ok(read::tracks::gather(&self.reads, vehicles, window, Purpose::Timely).await?.tracks)
     }
 
     async fn last_saved_ms(&self) -> Result<Option<Millis>> {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use convoy_core::{Group, Kind, Point, Segment, Settings, Slice};
 use foldhash::HashSet;
 
-use crate::groups::{Snapshot, is_under_way};
+use crate::groups::{Snapshot, is_under_way, moves};
 
 /// What a cut records of a member.
 #[derive(Clone, Copy)]
@@ -129,23 +129,29 @@ impl Present<'_> {
             return false;
         }
 
-        // For each that is heard: whether it is a witness that stays, and whether it is around.
+        // For each that is heard: whether it stays, and whether it is around. The first are the witnesses.
         let mut heard = Vec::new();
         for &(then_m, member) in &others {
             let Some(place) = self.place(member.number) else { continue };
             let now_m = distance_m(&now, place);
             let limit_m = then_m + then_m.min(10.0 * radius_m) + 3.0 * radius_m;
-            heard.push((heard.len() < 16 && now_m <= limit_m, now_m <= 5.0 * radius_m));
+            heard.push((now_m <= limit_m, now_m <= 5.0 * radius_m));
         }
         let witnesses = heard.len().min(16);
-        let staying = heard.iter().filter(|(stays, _)| *stays).count();
-        let around = heard.iter().filter(|(stays, is_around)| *stays || *is_around).count();
+        let (asked, further) = heard.split_at(witnesses);
+        let staying = asked.iter().filter(|(stays, _)| *stays).count();
+        let around = asked.iter().filter(|(stays, is_around)| *stays || *is_around).count()
+            + further.iter().filter(|(_, is_around)| *is_around).count();
         let are_away = witnesses > 0 && (staying == 0 || witnesses - staying > around);
         if are_away && self.slice > cut.slice {
             return false;
         }
         if witnesses == 16 {
-            return true;
+            let least = self.history.len() - self.history.len() / 4;
+            let drives_on = |it: &&&Member| it.stood && moves(self.history, it.number) >= least;
+            let travelling = company.len() + heard.iter().filter(|(stays, _)| *stays).count();
+            return 2 * own.iter().filter(drives_on).count() <= own.len()
+                || travelling > crowd_above;
         }
 
         let has_set_off = |it: &&&Member| it.stood && is_under_way(self.history, it.number);

@@ -158,7 +158,7 @@ impl Reference {
     }
 
     /// Follows trips from another slice than the first to report, so that the model has learned what a
-    /// cluster founded then has. It then needs the fixes for that slice's warm-up too.
+    /// cluster founded then has. It then needs the fixes of that slice's views too.
     pub fn with_trips_from(self, slice: Slice) -> Self {
         Self { trips_from: slice, next: self.next.min(slice), ..self }
     }

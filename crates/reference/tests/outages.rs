@@ -60,6 +60,8 @@ enum Victims {
     Trickle,
     /// Those of one carrier, from one end of the crowd to the other, within so many seconds.
     Sweep(f64),
+    /// All but so many at each end of the crowd.
+    Middle(usize),
 }
 
 #[derive(Clone, Debug)]
@@ -80,6 +82,8 @@ struct Case {
     leave_s: Option<f64>,
     /// When the front half of the crowd does so.
     part_s: Option<f64>,
+    /// When all whose trackers never stop do so.
+    heard_leave_s: Option<f64>,
     end_s: f64,
 }
 
@@ -148,7 +152,7 @@ impl Outage {
     fn lag_s(&self, crowd: &Crowd, vehicle: usize) -> f64 {
         let back_m = (crowd.rank(vehicle) / crowd.lanes) as f64 * crowd.spacing_m;
         match self.victims {
-            Victims::Scattered | Victims::Stretch => 0.0,
+            Victims::Scattered | Victims::Stretch | Victims::Middle(_) => 0.0,
             Victims::Tunnel => back_m / crowd.speed_mps,
             Victims::Trickle => StdRng::seed_from_u64(vehicle as u64).random_range(0.0..300.0),
             Victims::Sweep(span_s) => span_s * crowd.rank(vehicle) as f64 / crowd.size as f64,
@@ -162,7 +166,8 @@ impl Case {
         let crowd = Crowd::new(rng);
         let outage = Outage::new(rng, &crowd);
         let end_s = outage.span_s.end + 300.0;
-        Self { seed, crowd, end_s, outage: Some(outage), leave_s: None, part_s: None }
+        let outage = Some(outage);
+        Self { seed, crowd, end_s, outage, leave_s: None, part_s: None, heard_leave_s: None }
     }
 
     /// A single file, in which the outage opens only a few gaps.
@@ -184,10 +189,11 @@ impl Case {
         case
     }
 
-    fn place_m(&self, vehicle: usize, time_s: f64) -> [f64; 2] {
+    fn place_m(&self, vehicle: usize, is_victim: bool, time_s: f64) -> [f64; 2] {
+        let heard_leave_s = self.heard_leave_s.filter(|_| !is_victim);
         let leave_s = self.leave_s.filter(|_| vehicle < LEAVERS);
         let part_s = self.part_s.filter(|_| self.crowd.rank(vehicle) < self.crowd.size / 2);
-        let Some(leave_s) = leave_s.or(part_s).filter(|&it| time_s > it) else {
+        let Some(leave_s) = leave_s.or(part_s).or(heard_leave_s).filter(|&it| time_s > it) else {
             return self.crowd.place_m(vehicle, time_s);
         };
         // They turn outwards for 15 s, and keep their places in the file.
@@ -211,6 +217,7 @@ impl Case {
             Victims::Scattered | Victims::Trickle | Victims::Sweep(_) => {
                 rng.random_bool(outage.share)
             }
+            Victims::Middle(ends) => (ends..size - ends).contains(&self.crowd.rank(vehicle)),
             Victims::Stretch => (from..from + count).contains(&self.crowd.rank(vehicle)),
         };
         (0..size).map(is_victim).collect()
@@ -228,7 +235,7 @@ impl Case {
             let times_s = (0..).map(|step| phase_s + f64::from(step) * interval_s);
             for time_s in [0.0].into_iter().chain(times_s.take_while(|&it| it < self.end_s + 45.0))
             {
-                let place_m = self.place_m(vehicle, time_s);
+                let place_m = self.place_m(vehicle, is_victim, time_s);
                 let point = moved(origin, place_m.map(|it| it + rng.random_range(-4.0..4.0)));
                 let mut received_s = time_s + delay_s;
                 if let Some(outage) = &self.outage
@@ -626,4 +633,44 @@ fn five_that_leave_a_crowd_in_an_outage_are_reported_and_most_of_them_in_time() 
     let delays = delays(|rng, span_s| rng.random_range(span_s.start - 30.0..span_s.end));
     assert!(delays[delays.len() / 2] <= 0, "{delays:?}");
     assert!(delays[delays.len() * 4 / 5] <= 3, "{delays:?}");
+}
+
+/// The packs leave a row of parked trucks, and keep the distance at which they stood. Each is then the
+/// other's witness. Gives the sizes of the groups four minutes later.
+fn sizes_after_two_packs_leave(seed: u64, sizes: Range<usize>) -> (usize, Vec<usize>) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut case = Case::new(seed);
+    let pack = rng.random_range(sizes);
+    case.crowd = Crowd {
+        size: 2 * pack + rng.random_range(30..80),
+        lanes: 1,
+        spacing_m: rng.random_range(12.0..25.0),
+        speed_mps: 0.0,
+        shear_mps: 0.0,
+        wave_m: 0.0,
+        ..case.crowd
+    };
+    let outage = case.outage.as_mut().unwrap();
+    let leave_s = outage.span_s.start + rng.random_range(40.0..150.0);
+    case.heard_leave_s = Some(leave_s);
+    case.end_s = leave_s + 240.0;
+    outage.span_s.end = case.end_s + 60.0;
+    outage.victims = Victims::Middle(pack);
+    (pack, last_sizes(&case.events()))
+}
+
+#[test]
+fn two_packs_that_leave_a_silent_lay_by_are_reported_within_four_minutes() {
+    seeds(16).into_par_iter().for_each(|seed| {
+        let (pack, sizes) = sizes_after_two_packs_leave(seed, 12..26);
+        assert_eq!(sizes, [pack, pack], "seed {seed}");
+    });
+}
+
+#[test]
+fn a_queue_that_drives_off_in_an_outage_is_no_convoy_while_a_crowd_of_it_is_heard() {
+    seeds(8).into_par_iter().for_each(|seed| {
+        let (pack, sizes) = sizes_after_two_packs_leave(seed, 26..30);
+        assert!(!sizes.contains(&pack), "seed {seed}: {sizes:?}");
+    });
 }

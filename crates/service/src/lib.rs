@@ -382,6 +382,17 @@ pub trait Service: Send + Sync + 'static {
         })
     }
 
+    /// One vehicle's [whole track](Self::whole_tracks), for [`Self::nearby`] to search around. Where a
+    /// replay would wait for a shard without a leader, this fails as soon as that search would leave it out.
+    async fn centre_track(
+        &self,
+        vehicle: Vehicle,
+        from_ms: Millis,
+        until_ms: Millis,
+    ) -> Result<WholeTracks> {
+        self.whole_tracks(vec![vehicle], from_ms, until_ms).await
+    }
+
     /// The saved fixes of some vehicles with times in `from_ms..until_ms`, each track in order.
     async fn tracks(
         &self,

@@ -260,6 +260,9 @@ pub struct RouteStatus {
     /// The origins and destinations that the model knows.
     pub places: u64,
     pub model_bytes: u64,
+    /// The districts in which nobody is judged, since the model was full and gave them up.
+    #[serde(default)]
+    pub districts_given_up: u64,
     /// Declared destinations and past trips that are saved but not yet in effect.
     pub inputs_waiting: u64,
 }

@@ -276,7 +276,8 @@ impl Cluster {
             names_lingering: true,
             memory_bytes_max: server.memory_bytes_max,
             // As a real node does, it sets some aside. So it takes a vehicle for each 600 bytes.
-            shard_bytes_max: server.memory_bytes_max / 600 * convoy_node::BYTES_A_VEHICLE as u64,
+            shard_bytes_max: server.memory_bytes_max / 600
+                * (convoy_node::BYTES_A_VEHICLE + convoy_node::SLEEPER_BYTES) as u64,
             vehicles_max: VEHICLES_MAX,
             history_bytes_per_s: None,
             silence: convoy_net::Timing::default().silence,

@@ -1,5 +1,5 @@
 apiVersion: v2
 name: convoy
 description: A cluster that alerts on vehicles that travel together, and on unusual routes
-version: 0.6.1
-appVersion: "0.6.1"
+version: 0.7.0
+appVersion: "0.7.0"

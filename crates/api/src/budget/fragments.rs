@@ -115,11 +115,11 @@ mod tests {
     #[tokio::test]
     async fn only_a_frame_that_is_not_much_longer_than_an_earlier_one_passes_whole() {
         let mut sent = Vec::new();
-        for length in [40_000, 60_000, 1_000_000] {
+        for length in [40_000, 60_000, 90_001, 1_000_000] {
             FrameHeader { opcode: OpCode::Data(Data::Binary), ..Default::default() }
                 .format(length, &mut sent)
                 .unwrap();
-            sent.resize(sent.len() + length.min(60_000) as usize, 0);
+            sent.resize(sent.len() + length.min(90_001) as usize, 0);
         }
         let mut given = Cursor::new(Vec::new());
         Fragments::new(&sent[..], 1 << 20).read_to_end(given.get_mut()).await.unwrap();
@@ -128,7 +128,8 @@ mod tests {
             given.set_position(given.position() + length);
             lengths.push(length);
         }
-        assert_eq!(lengths, [16_384, 16_384, 7_232, 60_000, 16_384, 16_384, 16_384, 16_384]);
+        assert_eq!(lengths[..6], [16_384, 16_384, 7_232, 60_000, 16_384, 73_617]);
+        assert_eq!(lengths[6..], [16_384; 6]);
     }
 
     #[tokio::test]

@@ -16,7 +16,7 @@ use tokio::time::{Instant, interval_at, sleep_until, timeout};
 
 use crate::process::StopSignals;
 
-const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+pub const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 /// After a signal, how long the fixes that are under way may take.
 const LAST_ANSWERS: Duration = Duration::from_secs(3);
 /// Fixes that are due within this much real time share a request.

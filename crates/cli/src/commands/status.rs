@@ -180,6 +180,12 @@ fn summary(status: &ClusterStatus) -> String {
             status.routes.model_bytes as f64 / 1e6
         ),
     ];
+    if status.routes.districts_given_up > 0 {
+        lines.push(format!(
+            "routes     the model was full, and judges nobody in {} districts; raise `route_memory_mib` to cover them",
+            status.routes.districts_given_up
+        ));
+    }
     lines.extend(history(status));
     let waits_ms = status.slices.iter().map(|slice| slice.close_to_alert_ms);
     if let (Some(latest_ms), Some(worst_ms)) = (waits_ms.clone().next_back(), waits_ms.max()) {

@@ -239,7 +239,8 @@ fn verify(
         if routes { point.or(trusted).unwrap_or(status.charter.first_slice) } else { first };
     let mut reference = reference(cluster, &status, first, routes.then_some(start))?;
     let longest = settings.longest(&status.charter.changes);
-    let needed_ms = Reference::warm_up_from_ms(&longest, start.min(first));
+    let viewed_ms = route_checkpoint::viewed_from_ms(&status.charter, start);
+    let needed_ms = Reference::warm_up_from_ms(&longest, first).min(viewed_ms);
     // As far back as cuts can reach, and the cluster has the fixes.
     let mut from_ms = (Reference::cuts_from_ms(&longest, first)..needed_ms)
         .step_by(settings.slice_ms as usize)

@@ -1,6 +1,7 @@
 //! Route and pace alerts on a real cluster: seeded, declared to, failed over, and verified.
 
 use std::fmt::Write;
+use std::process::Stdio;
 
 use convoy_client::{ConnectArgs, Method};
 use convoy_core::time::rfc3339;
@@ -8,7 +9,7 @@ use convoy_core::{Millis, Point, RouteInput};
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
 
-use crate::support::{Site, eventually, signal, status};
+use crate::support::{Running, Site, eventually, signal, status};
 
 pub const HEADER: &str = "vehicle,time,lat,lon\n";
 pub const EAST: [f64; 2] = [1.0, 0.0];
@@ -67,6 +68,43 @@ fn route_alerts_after_an_erasure_and_a_failover_are_verified_from_a_checkpoint()
     let summary = site.run(&format!("verify {url}"));
     assert!(summary.contains("from the cluster's own checkpoint"), "{summary}");
     assert!(summary.contains("of them are route") && !summary.contains("\n0 of them"), "{summary}");
+}
+
+/// Fixes expire three minutes at a time, so these steps take the retained ones up to the first
+/// checkpoint and past it. Detours are under way throughout.
+#[test]
+fn route_alerts_are_verified_however_near_retention_has_come_to_the_checkpoint() {
+    let site = Site::new();
+    let mut live = HEADER.to_owned();
+    for number in 0..120 {
+        let (vehicle, angle) = (format!("detour{number}"), -0.8 - 0.02 * number as f64);
+        let start_ms = 1_700_000_000_000 + number * 60_000;
+        trip(&mut live, &vehicle, start_ms, [angle.cos(), angle.sin()], 200);
+    }
+    let mut rows = Vec::from_iter(live.lines().skip(1));
+    rows.sort_by_key(|row| row.split(',').nth(1));
+    std::fs::write(site.path("live.csv"), format!("{HEADER}{}\n", rows.join("\n"))).unwrap();
+    std::fs::write(site.path("history.csv"), history()).unwrap();
+    let url = site.up("--nodes 1 --clock-speed 50").remove(0).url;
+    let connect = ConnectArgs::of_urls([&url]);
+    site.run(&format!("seed history.csv --url {url}"));
+    let mut send = site.command(&format!("send live.csv --now --url {url}"));
+    let _sending = Running(send.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+
+    let mut has_compared_routes = false;
+    for _ in 0..4 {
+        let retained_from = status(&connect).fixes_retained_from;
+        site.run(&format!("admin retain 10min --only fixes --url {url}"));
+        eventually("fixes expire", || status(&connect).fixes_retained_from > retained_from);
+        site.run(&format!("admin retain forever --url {url}"));
+        eventually("routes are checked", || {
+            let summary = site.run(&format!("verify --url {url}"));
+            has_compared_routes |=
+                summary.contains("of them are route") && !summary.contains("\n0 of them");
+            summary.contains("from the cluster's own checkpoint")
+        });
+    }
+    assert!(has_compared_routes);
 }
 
 #[test]

@@ -142,6 +142,8 @@ fn the_benchmark_reports_a_carriers_backlog_and_a_retry_storm() {
     site.refuse(&format!("bench {flags} --outage-s 80"), "needs at least 110");
     let surge = &bench("--outage-s 35")["surge"];
     assert!(surge["kind"] == "outage" && surge["ack_ms"]["p99"].as_f64() > Some(0.0), "{surge}");
+    let fixes = &bench("--outage-s 35 --unordered 5")["fixes"];
+    assert!(fixes["saved"].as_u64() > Some(5_000) && fixes["unsent"] == 0, "{fixes}");
     // Three quarters of 800 vehicles send about 75 points a second, on a clock ten times as fast.
     let surge = &bench("--storm-s 40")["surge"];
     let [offered, saved] = ["offered_per_s", "saved_per_s"].map(|it| surge[it].as_f64().unwrap());

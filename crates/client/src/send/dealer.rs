@@ -80,10 +80,24 @@ impl Dealer {
     /// Keeps the order of each vehicle's rows. With one node known, all rows would go there anyway.
     pub fn deal(&self, batches: Vec<Rows>) -> Vec<(Lane, Rows)> {
         let rows: usize = batches.iter().map(Rows::len).sum();
-        if self.lanes.len() <= 2 || rows as f64 * self.lane_share < LANE_ROWS_MIN {
+        if self.lanes.len() <= 2 || !self.fill_lanes(rows) {
             return batches.into_iter().map(|rows| (None, rows)).collect();
         }
-        batches.into_iter().flat_map(|rows| self.split(&rows)).collect()
+        // Small batches are joined first, or nearly every row would be a part of its own.
+        let (mut parts, mut batches) = (Vec::new(), batches.into_iter());
+        while let Some(mut joined) = batches.next() {
+            while !self.fill_lanes(joined.len())
+                && let Some(next) = batches.next()
+            {
+                joined.append(&next);
+            }
+            parts.extend(self.split(&joined));
+        }
+        parts
+    }
+
+    fn fill_lanes(&self, rows: usize) -> bool {
+        rows as f64 * self.lane_share >= LANE_ROWS_MIN
     }
 
     fn split(&self, rows: &Rows) -> Vec<(Lane, Rows)> {

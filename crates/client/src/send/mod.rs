@@ -168,9 +168,11 @@ impl Sender {
         self.check()
     }
 
-    /// Takes rows without waiting. If too many wait already, they are counted as unsent.
+    /// Takes rows without waiting. If too many wait already, some are given up and counted as unsent.
+    /// Those are first the rows that the cluster does not take, which would otherwise shut out all that it does.
     pub fn offer(&self, rows: Rows) -> Result<(), ClientError> {
-        if self.has_room() {
+        let has_room = self.shared.outbox.lock().shed_to(WEIGHT_MAX, Instant::now());
+        if has_room {
             return self.add(rows);
         }
         self.shared.outbox.lock().tally.unsent += rows.len() as u64;

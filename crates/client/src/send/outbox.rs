@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::connection::{Connection, Frame, Standing};
 use super::dealer::{Claim, Dealer, Lane, leads_lane};
 use super::overtaking::{CONNECTION_LEAD, Overtaker, Pace, REQUEST_LEAD};
-use super::pool::{Pool, Taker};
+use super::pool::{Calendar, Pool, Taker};
 use super::queue::{Room, Rows};
 use super::rivals::Rivals;
 use super::{SendOptions, SendTally};
@@ -36,6 +36,9 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(500);
 /// These end what nothing else does: silence on all connections, and beats with no progress.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 const STANDSTILL_MAX: Duration = Duration::from_secs(30);
+
+/// For each lane in which rows wait, the connections in use that lead it.
+type Leaders = BTreeMap<Lane, Vec<u64>>;
 
 /// What has happened on a connection.
 #[derive(Debug)]
@@ -125,6 +128,8 @@ pub struct Outbox {
     /// How often pacers have been sent.
     pacings: usize,
     pace: Pace,
+    /// Of the frames that were confirmed since the last poll, the one that set out last, and its node.
+    overtaker: Option<(usize, Overtaker)>,
     /// The latest rows were all answered `retry`, so that stuck ones would gain nothing by a repeat.
     is_refused: bool,
     actions: Vec<Action>,
@@ -153,6 +158,7 @@ impl Outbox {
             new_frames: 0,
             pacings: 0,
             pace: Pace::default(),
+            overtaker: None,
             is_refused: false,
             actions: Vec::new(),
             weight: 0,
@@ -189,6 +195,20 @@ impl Outbox {
         }
         (self.pool, self.rivals, self.weight) = Default::default();
         self.tally.unsent += std::mem::take(&mut self.tally.waiting);
+    }
+
+    /// Gives up hopeless and refused rows, until the rest weigh less than this. Says whether they do.
+    pub fn shed_to(&mut self, weight_max: usize, now: Instant) -> bool {
+        let calendars = self.connections.values().map(|it| it.calendar(now));
+        let open = calendars.map(|it| it.open).max().unwrap_or(Calendar::UNKNOWN.open);
+        while self.weight >= weight_max
+            && let Some(rows) = self.pool.shed(open)
+        {
+            self.weight -= rows.weight();
+            self.tally.waiting -= rows.len() as u64;
+            self.tally.unsent += rows.len() as u64;
+        }
+        self.weight < weight_max
     }
 
     /// Credits an answered POST to all the connections that share its window.
@@ -255,12 +275,20 @@ impl Outbox {
         }
         if let Some(by) = overtaker {
             self.pace.note(by);
-            let drain = self.drain();
-            let lags = |it: &Connection| it.overtaken(by, REQUEST_LEAD, drain).next().is_some();
-            let laggards = self.connections.iter().filter(|(_, it)| !self.is_refused && lags(it));
-            for id in Vec::from_iter(laggards.map(|(&id, _)| id)) {
-                self.rescue(id, (node, by), drain, now);
-            }
+            let both = self.overtaker.into_iter().chain([(node, by)]);
+            self.overtaker = both.max_by_key(|(_, it)| (it.sent_at, it.bytes));
+        }
+    }
+
+    /// This looks at all connections, so it is done once a poll and not for each confirmation. A sender
+    /// that falls behind then has less to do for each event, and catches up.
+    fn rescue_overtaken(&mut self, now: Instant) {
+        let Some((node, by)) = self.overtaker.take() else { return };
+        let drain = self.drain();
+        let lags = |it: &Connection| it.overtaken(by, REQUEST_LEAD, drain).next().is_some();
+        let laggards = self.connections.iter().filter(|(_, it)| !self.is_refused && lags(it));
+        for id in Vec::from_iter(laggards.map(|(&id, _)| id)) {
+            self.rescue(id, (node, by), drain, now);
         }
     }
 
@@ -455,6 +483,7 @@ impl Outbox {
 
     /// What is to be done now. Call it after any other call.
     pub fn poll(&mut self, now: Instant) -> Vec<Action> {
+        self.rescue_overtaken(now);
         let best = self.best_standing(now).filter(|_| self.failure.is_none());
         let ids =
             self.connections.range(self.turn + 1..).chain(self.connections.range(..=self.turn));
@@ -464,23 +493,36 @@ impl Outbox {
             let leads = in_use.iter().map(|id| &self.connections[id].leads);
             self.pool.deal(&Dealer::new(leads.filter(|_| !self.options.any_node)));
         }
-        let mut takers = in_use.clone();
+        let (leaders, is_alone) = (self.leaders_among(&in_use), in_use.len() == 1);
+        let mut takers = in_use;
         while !takers.is_empty() {
-            takers.retain(|&id| self.fill(id, &in_use, now).is_some());
+            takers.retain(|&id| self.fill(id, &leaders, is_alone, now).is_some());
         }
         std::mem::take(&mut self.actions)
     }
 
+    /// Each connection asks about each lane for each frame, so the answer must not take a search of
+    /// all connections. There may be a thousand, of which few lead anything.
+    fn leaders_among(&self, in_use: &[u64]) -> Leaders {
+        let all = in_use.iter().map(|&id| (id, &self.connections[&id].leads));
+        let leading = Vec::from_iter(all.filter(|(_, leads)| !leads.keys.is_empty()));
+        let leaders_of = |lane| {
+            let found = leading.iter().filter(|(_, leads)| leads_lane(leads, lane));
+            (lane, Vec::from_iter(found.map(|&(id, _)| id)))
+        };
+        self.pool.lanes().into_iter().map(leaders_of).collect()
+    }
+
     /// Gives a connection one frame, if it has room and any rows may go.
-    fn fill(&mut self, id: u64, in_use: &[u64], now: Instant) -> Option<()> {
+    fn fill(&mut self, id: u64, leaders: &Leaders, is_alone: bool, now: Instant) -> Option<()> {
         let connections = &self.connections;
         let connection = connections.get(&id)?;
         let claims = |lane: Lane| {
-            let attends =
-                |it: &Connection| leads_lane(&it.leads, lane) && it.room_bytes(now).is_some();
-            if attends(connection) {
+            // Refused rows are for any node, so their lane may not be listed.
+            let ids = leaders.get(&lane).map_or(&[][..], Vec::as_slice);
+            if ids.contains(&id) {
                 Claim::Own
-            } else if lane.is_some() && in_use.iter().any(|other| attends(&connections[other])) {
+            } else if ids.iter().any(|other| connections[other].room_bytes(now).is_some()) {
                 Claim::Attended
             } else {
                 Claim::Vacant
@@ -488,7 +530,7 @@ impl Outbox {
         };
         let taker = Taker {
             connection: id,
-            is_alone: in_use.len() == 1,
+            is_alone,
             takes_new: self.new_frames < self.options.in_flight as usize,
             room: Room { rows: self.options.batch as usize, bytes: connection.room_bytes(now)? },
             calendar: connection.calendar(now),

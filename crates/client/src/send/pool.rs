@@ -4,7 +4,7 @@
 //! that can be saved. So they wait behind a circuit breaker, one for each cause and shard. A few of
 //! them at a time ask whether the cause has passed, and each that is settled lets many more go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -85,8 +85,8 @@ pub struct Taker<'a> {
 pub struct Pool {
     /// They are dealt only once a connection is in use, when something is known of the leaders.
     undealt: Vec<Rows>,
-    /// While the link keeps up they leave as they are.
-    unsorted: Vec<(Lane, Rows)>,
+    /// While the link keeps up they leave as they are. No lane here is empty.
+    unsorted: BTreeMap<Lane, Vec<Rows>>,
     sorted: Queue,
     breakers: BTreeMap<Cause, Breaker>,
 }
@@ -101,7 +101,14 @@ impl Pool {
     }
 
     pub fn deal(&mut self, dealer: &Dealer) {
-        self.unsorted.extend(dealer.deal(std::mem::take(&mut self.undealt)));
+        for (lane, rows) in dealer.deal(std::mem::take(&mut self.undealt)) {
+            self.unsorted.entry(lane).or_default().push(rows);
+        }
+    }
+
+    /// The lanes of the rows that are dealt, and not behind a breaker.
+    pub fn lanes(&self) -> BTreeSet<Lane> {
+        self.unsorted.keys().copied().chain(self.sorted.lanes()).collect()
     }
 
     /// The rows for a frame, with the cause for which they were refused before.
@@ -121,17 +128,15 @@ impl Pool {
         self.breakers.retain(|_, it| !it.queue.is_empty() || it.frames_under_way > 0);
         if taker.takes_new {
             if self.sorted.is_empty() && repeat.is_none() {
-                let is_free = |at: &usize| claims(self.unsorted[*at].0) != Claim::Attended;
-                match Vec::from_iter((0..self.unsorted.len()).filter(is_free))[..] {
-                    [] => return None,
-                    [at] if self.unsorted[at].1.fit_beside(&Rows::default(), room) => {
-                        return Some((self.unsorted.remove(at).1, None));
-                    }
-                    _ => {}
+                let mut free = self.unsorted.iter().filter(|it| claims(*it.0) != Claim::Attended);
+                let (&lane, batches) = free.next()?;
+                let is_only_batch = batches.len() == 1 && free.next().is_none();
+                if is_only_batch && batches[0].fit_beside(&Rows::default(), room) {
+                    return Some((self.unsorted.remove(&lane)?.pop()?, None));
                 }
             }
-            for (lane, rows) in std::mem::take(&mut self.unsorted) {
-                for row in rows.iter() {
+            for (lane, batches) in std::mem::take(&mut self.unsorted) {
+                for row in batches.iter().flat_map(Rows::iter) {
                     self.sorted.push((taker.calendar.slice_of(&row.1), lane), row);
                 }
             }
@@ -146,6 +151,15 @@ impl Pool {
         breaker.credit = breaker.credit.saturating_sub(rows.len());
         breaker.frames_under_way += 1;
         Some((rows, Some(cause)))
+    }
+
+    /// Removes some of the rows that are least likely to raise an alert: the hopeless, or else the refused.
+    pub fn shed(&mut self, open: Slice) -> Option<Rows> {
+        let mut of_refused =
+            |slice| self.breakers.values_mut().find_map(|it| it.queue.take_before(slice));
+        of_refused(open)
+            .or_else(|| self.sorted.take_before(open))
+            .or_else(|| of_refused(Slice::MAX))
     }
 
     /// Keeps a row that a connection has answered `retry`.

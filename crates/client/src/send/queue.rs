@@ -101,6 +101,11 @@ impl Queue {
         self.0.is_empty()
     }
 
+    /// A lane comes once for each slice in which it has rows.
+    pub fn lanes(&self) -> impl Iterator<Item = Lane> {
+        self.0.keys().map(|&(_, lane)| lane)
+    }
+
     pub fn push(&mut self, place: (Slice, Lane), (vehicle, fix, tag): (&[u8], Fix, u64)) {
         let chunks = self.0.entry(place).or_default();
         if chunks.back().is_none_or(|last| last.bytes() >= CHUNK_BYTES) {
@@ -150,6 +155,16 @@ impl Queue {
             if chunks.is_empty() {
                 self.0.remove(&place);
             }
+        }
+        rows
+    }
+
+    /// Removes some of the earliest rows, if they are of a slice before this.
+    pub fn take_before(&mut self, slice: Slice) -> Option<Rows> {
+        let mut first = self.0.first_entry().filter(|first| first.key().0 < slice)?;
+        let rows = first.get_mut().pop_front();
+        if first.get().is_empty() {
+            first.remove();
         }
         rows
     }

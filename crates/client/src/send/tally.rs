@@ -63,7 +63,7 @@ impl SendTally {
         }
     }
 
-    pub(super) fn count(&mut self, answer: &Answer) {
+    pub fn count(&mut self, answer: &Answer) {
         self.saved += answer.saved as u64;
         for refused in &answer.refused {
             let rows = refused.rows.len() as u64;

@@ -258,7 +258,8 @@ pub fn holds(settings: &Settings, slice: Slice, fellows: &[Fellow], set: &HashSe
         return false;
     }
     if witnesses.len() == WITNESSES {
-        return true;
+        // Packs that leave a yard together are each other's witnesses, and never part.
+        return !drives_on(settings, &own) || travels_in_a_crowd(settings, &company, &others);
     }
     let is_sample = SAMPLE_OF_ONE_IN * (company.len() + witnesses.len()) >= fellows.len();
     let was_accompanied = others.iter().any(|it| it.first_cluster == own[0].first_cluster);
@@ -339,6 +340,11 @@ fn is_in_doubt(
     DOUBTED_BY_ONE_IN * missing >= neighbours.len()
 }
 
+/// How far from a company a fellow may be and still stay, if it was so far then.
+fn staying_limit_m(settings: &Settings, then_m: f64) -> f64 {
+    then_m + then_m.min(STRETCH_RADII_MAX * settings.radius_m) + AWAY_RADII * settings.radius_m
+}
+
 /// Whether a company's witnesses are seen elsewhere.
 fn has_left(
     settings: &Settings,
@@ -353,8 +359,7 @@ fn has_left(
     };
     let mut staying = Vec::new();
     for &(then_m, witness) in witnesses {
-        let limit_m = then_m + then_m.min(STRETCH_RADII_MAX * radius_m) + AWAY_RADII * radius_m;
-        if is_within(witness, limit_m) {
+        if is_within(witness, staying_limit_m(settings, then_m)) {
             staying.push(witness.vehicle);
         }
     }
@@ -376,4 +381,28 @@ fn has_set_off(settings: &Settings, own: &[&Fellow]) -> bool {
     let stood = |fellow: &Fellow| fellow.then.gait == Gait::Stood;
     let count = own.iter().filter(|it| stood(it) && is_under_way(settings, it.moving)).count();
     2 * count > own.len()
+}
+
+/// Whether most of a set stood when its group was cut, and have now driven for most of a duration. By then
+/// a jam that has only moved up stands again.
+fn drives_on(settings: &Settings, own: &[&Fellow]) -> bool {
+    let least = settings.duration_slices() - usize::from(quiet::moving_max(settings));
+    let stood = |fellow: &Fellow| fellow.then.gait == Gait::Stood;
+    let count = own.iter().filter(|it| stood(it) && usize::from(it.moving) >= least).count();
+    2 * count > own.len()
+}
+
+/// Whether a company and all the `others` that stay with it are enough for a crowd.
+fn travels_in_a_crowd(settings: &Settings, company: &[&Fellow], others: &[&Fellow]) -> bool {
+    let Some(room) = (settings.crowd_above as usize).checked_sub(company.len()) else {
+        return true;
+    };
+    let then = Places::new(company.iter().map(|it| it.then.place));
+    let now = Places::new(company.iter().filter_map(|it| it.place));
+    let stays = |fellow: &&&Fellow| {
+        fellow.place.is_some_and(|place| {
+            now.distance_m(place) <= staying_limit_m(settings, then.distance_m(fellow.then.place))
+        })
+    };
+    others.iter().filter(stays).nth(room).is_some()
 }

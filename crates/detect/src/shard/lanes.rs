@@ -71,6 +71,23 @@ fn counter<S: Simd>(simd: S, run: &[u64; RUN], len: usize) -> impl Fn(u32) -> us
     }
 }
 
+/// How many of a narrow track's fixes are below a stamp. It searches from the end, and most tracks take one step.
+#[inline(always)]
+pub fn count_from_end(simd: impl Simd, page: &Page, place: usize, stamp: u64) -> usize {
+    let track = &page.places.tracks[place];
+    let words = &page.words[WORDS_BEFORE + track.start as usize..];
+    let (stamp, mut end) = (stamp.min(NARROW_STAMP_END.into()) as u32, usize::from(track.len));
+    loop {
+        let first = end.saturating_sub(RUN);
+        let run = words[first..].first_chunk().expect("words follow");
+        let below = counter(simd, run, end - first)(stamp);
+        if (below > 0) | (first == 0) {
+            return first + below;
+        }
+        end = first;
+    }
+}
+
 /// Turns eight rows of four words into four columns.
 #[inline(always)]
 fn columns<S: Simd>(simd: S, rows: &[[u64; 4]]) -> [u64x8<S>; 4] {

@@ -3,12 +3,21 @@
 use std::ops::Range;
 
 use convoy_core::evidence::{Ask, Collector};
-use convoy_core::{Fix, Slice, Vehicle};
+use convoy_core::{Fix, Millis, Slice, Vehicle};
+use fearless_simd::{Simd, dispatch};
 
 use super::Shard;
-use super::fixes::Window;
+use super::fixes::{Stored, Window};
 use super::fleet::Slot;
+use super::lanes::count_from_end;
 use super::page::PAGE_SLOTS;
+
+/// A vehicle's last fix before a slice's end and its first from then on, of which it has `len`.
+struct Nearest {
+    slot: Slot,
+    fixes: [Fix; 2],
+    len: usize,
+}
 
 impl Shard {
     /// Whether it still has every fix that a question allows. Those of sealed slices must have been merged.
@@ -87,20 +96,52 @@ impl Shard {
     /// Has the vehicles in some slots counted.
     pub fn collect_counts(&self, slots: Range<usize>, collector: &mut Collector) {
         let (window, until_ms) = (self.window_for(collector.ask()), collector.ask().times_ms.end);
-        let pages = self.fleet.tracks.pages();
-        for slot in slots.start..slots.end.min(self.slots()) {
-            pages.get(slot / PAGE_SLOTS + 1).inspect(|next| next.prefetch_share(slot % PAGE_SLOTS));
-            let (fixes, vehicle) =
-                (self.fleet.fixes(slot as Slot, &self.rule), &self.fleet.records[slot].vehicle);
-            let [before, after] = fixes.around(&window, window.seen_end_ms.min(until_ms));
-            let nearest = match (before, after.filter(|fix| fix.time_ms < until_ms)) {
-                (Some(before), Some(after)) => &[before, after][..],
-                (Some(only), None) | (None, Some(only)) => &[only],
+        let (mut slots, mut found) = (slots.start..slots.end.min(self.slots()), Vec::new());
+        while !slots.is_empty() {
+            let of_page =
+                slots.start..slots.end.min((slots.start + 1).next_multiple_of(PAGE_SLOTS));
+            slots.start = of_page.end;
+            found.clear();
+            dispatch!(self.level, simd => self.find_nearest(simd, of_page, &window, until_ms, &mut found));
+            // In a loop of their own, the collector's misses of the cache overlap.
+            for Nearest { slot, fixes, len } in &found {
+                let vehicle = &self.fleet.records[*slot as usize].vehicle;
+                if !collector.count_if_aside(&fixes[..*len], vehicle) {
+                    collector.count(&self.view_for(*slot, collector.ask()), || vehicle.clone());
+                }
+            }
+        }
+    }
+
+    /// Adds to `found` those of some slots of one page that have a fix in the view before `until_ms`.
+    #[inline(always)]
+    fn find_nearest(
+        &self,
+        simd: impl Simd,
+        slots: Range<usize>,
+        window: &Window,
+        until_ms: Millis,
+        found: &mut Vec<Nearest>,
+    ) {
+        let (pages, number) = (self.fleet.tracks.pages(), slots.start / PAGE_SLOTS);
+        let (page, next) = (&*pages[number], &**pages.get(number + 1).unwrap_or(&pages[number]));
+        let end_ms = window.seen_end_ms.min(until_ms).max(window.view_from_ms);
+        let stamp = self.rule.stamps_before(end_ms, page.base_ms);
+        for slot in slots {
+            let place = slot % PAGE_SLOTS;
+            next.prefetch_share(place);
+            let track = page.fixes(place, &self.rule);
+            let passed = match track.stored {
+                Stored::Narrow(..) => count_from_end(simd, page, place, stamp),
+                Stored::Wide(_) => track.stored.count_below(stamp),
+            };
+            let [before, after] = track.around(window, passed);
+            let (fixes, len) = match (before, after.filter(|fix| fix.time_ms < until_ms)) {
+                (Some(before), Some(after)) => ([before, after], 2),
+                (Some(only), None) | (None, Some(only)) => ([only; 2], 1),
                 (None, None) => continue,
             };
-            if !collector.count_if_aside(nearest, vehicle) {
-                collector.count(&self.view_for(slot as Slot, collector.ask()), || vehicle.clone());
-            }
+            found.push(Nearest { slot: slot as Slot, fixes, len });
         }
     }
 }

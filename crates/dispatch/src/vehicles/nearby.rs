@@ -93,7 +93,7 @@ async fn centre(
             let (vehicle, mut track) = (super::checked(id)?, Vec::<Fix>::new());
             for from_ms in times_ms.clone().step_by(HOUR_MS as usize) {
                 let until_ms = times_ms.end.min(from_ms + HOUR_MS);
-                let found = service.whole_tracks(vec![vehicle.clone()], from_ms, until_ms).await?;
+                let found = service.centre_track(vehicle.clone(), from_ms, until_ms).await?;
                 track.extend(found.tracks.into_iter().flat_map(|it| thin(&it.1)));
             }
             if track.is_empty() {

@@ -14,7 +14,7 @@
 
 use convoy_core::{Alarms, Fix, Millis, Point};
 
-use super::bits::{BitReader, BitWriter, fold, unfold, width_of};
+use super::bits::{BitReader, BitWriter, STEP_BITS, fold, unfold, width_of};
 
 /// A fix and its `received` time.
 type Row = (Fix, Millis);
@@ -153,15 +153,16 @@ fn take_number(reader: &mut BitReader) -> Option<i64> {
     Some(unfold(reader.take_pair([0, width])[1]))
 }
 
-/// Packs some rows into `scratch`. It is `None` if there are none, or if they are not in time order. With
-/// `may_tie`, two may have the same time.
+/// The bytes that [`pack`] needs for so many rows.
 #[inline]
-pub fn pack<'a>(
-    rows: &[Row],
-    base_ms: Millis,
-    may_tie: bool,
-    scratch: &'a mut Vec<u8>,
-) -> Option<&'a [u8]> {
+pub fn room_for(rows: usize) -> usize {
+    HEAD_BYTES_MAX + rows * ROW_BYTES_MAX
+}
+
+/// Packs some rows into the start of `room`, and gives their length. It is `None` if there are none, or if they
+/// are not in time order. With `may_tie`, two may have the same time.
+#[inline]
+pub fn pack(rows: &[Row], base_ms: Millis, may_tie: bool, room: &mut [u8]) -> Option<usize> {
     let first = rows.first()?;
     let mut steps = Bounds::at(rows.get(1).map_or(1, |second| step_ms_between(first, second)));
     let (mut delays, mut moves) = (Bounds::at(delay_of(first)), [0; 2]);
@@ -180,8 +181,7 @@ pub fn pack<'a>(
         any_details.then(|| rows.iter().map(|row| details_of(&row.0)).fold([[0; 2]; 2], union));
     let has_alarms = details.is_some_and(|[_, [names, _]]| names != 0);
 
-    scratch.resize(scratch.len().max(HEAD_BYTES_MAX + rows.len() * ROW_BYTES_MAX), 0);
-    let mut writer = BitWriter::new(scratch);
+    let mut writer = BitWriter::new(room);
     Head { count: rows.len(), has_details: any_details, has_alarms }.put(&mut writer);
     put_number(first.0.time_ms.wrapping_sub(base_ms), &mut writer);
     put_number(steps.least_ms, &mut writer);
@@ -192,10 +192,25 @@ pub fn pack<'a>(
     writer.put((first.0.point.lat_e7 as u32).into(), 32);
     writer.put((first.0.point.lon_e7 as u32).into(), 32);
     writer.put_pair([0, delays.excess(delay_of(first))], [0, time_widths[1]]);
-    for pair in rows.windows(2) {
+    let values_of = |pair: &[Row]| {
         let step_ms = step_ms_between(&pair[0], &pair[1]);
-        writer.put_pair([steps.excess(step_ms), delays.excess(delay_of(&pair[1]))], time_widths);
-        writer.put_pair(move_between(&pair[0], &pair[1]), move_widths);
+        let times = [steps.excess(step_ms), delays.excess(delay_of(&pair[1]))];
+        [times, move_between(&pair[0], &pair[1])]
+    };
+    let north_at = time_widths[0] + time_widths[1];
+    let (east_at, row_bits) =
+        (north_at + move_widths[0], north_at + move_widths[0] + move_widths[1]);
+    if row_bits <= STEP_BITS {
+        // The same bits as below, in one step.
+        for [[step, delay], [north, east]] in rows.windows(2).map(values_of) {
+            let row = step | delay << time_widths[0] | north << north_at | east << east_at;
+            writer.put(row, row_bits);
+        }
+    } else {
+        for [times, moves] in rows.windows(2).map(values_of) {
+            writer.put_pair(times, time_widths);
+            writer.put_pair(moves, move_widths);
+        }
     }
     if let Some(used) = details {
         let [motion_widths, alarm_widths] = put_widths(used, &mut writer);
@@ -204,7 +219,7 @@ pub fn pack<'a>(
             writer.put_pair(alarms, alarm_widths);
         }
     }
-    Some(writer.finish())
+    Some(writer.finish().len())
 }
 
 /// Takes a track off the front of `bytes`, and appends its rows. It is `None` if that is damaged.

@@ -10,6 +10,7 @@ use convoy_replica::{GroupId, Members, Replica};
 use futures::FutureExt;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::ClusterNode;
@@ -19,7 +20,7 @@ use crate::control::annex::{AnnexCopy, AnnexMachine};
 use crate::control::{ControlCopy, ControlMachine};
 use crate::history::logs::Archivist;
 use crate::history::machine::WithHistory;
-use crate::history::{self, History};
+use crate::history::{self, History, former};
 use crate::rpc::{Call, Fault, Result};
 use crate::shard::{ShardCopy, ShardMachine};
 use crate::topology::{CONTROL, Placement, Role, Standing, Topology, View};
@@ -114,9 +115,16 @@ async fn keep_naming_holders(node: &ClusterNode) {
 }
 
 async fn keep_conforming(node: &Arc<ClusterNode>) {
+    if let Err(error) = follow_views(node).await {
+        node.fail(format!("cannot use the data folder: {error}"));
+    }
+}
+
+async fn follow_views(node: &Arc<ClusterNode>) -> io::Result<()> {
     let (mut views, mut is_returning) = (node.view.subscribe(), true);
+    let mut check_at = Instant::now();
     loop {
-        let Some(view) = views.borrow_and_update().clone() else { return };
+        let Some(view) = views.borrow_and_update().clone() else { return Ok(()) };
         // Logs that left while this node was away come back one by one, and its files spare their copying.
         let is_at_rest = view.topology.groups.iter().all(Placement::is_settled);
         is_returning &= (node.started.elapsed() < RETURN_TIME || !is_at_rest)
@@ -124,17 +132,27 @@ async fn keep_conforming(node: &Arc<ClusterNode>) {
         let keeps_files = is_returning
             && view.topology.is_active(node.id)
             && !node.histories.disk_is_nearly_full();
-        let outcome = match conform(node, &view).await {
-            Ok(()) if !keeps_files => history::discard_moved(&node.histories, &view.topology).await,
-            outcome => outcome,
-        };
-        if let Err(error) = outcome {
-            return node.fail(format!("cannot use the data folder: {error}"));
+        let held = Vec::from_iter(node.replicas().into_iter().map(|(group, _)| group));
+        conform(node, &view).await?;
+        if held.into_iter().any(|group| node.replica(group).is_none()) {
+            // A node that returns learns only after its start that logs have left it.
+            check_at = Instant::now();
         }
+        if !keeps_files {
+            former::discard_all(&node.histories, &view.topology).await?;
+        }
+        let check = async {
+            sleep_until(check_at).await;
+            former::ask_holders(&node.histories, &view.topology).await
+        };
+        // A new view waits for no other node, and starts no copy while files are being deleted.
         tokio::select! {
             biased;
             _ = views.changed() => {}
-            () = tokio::time::sleep(RETURN_TIME), if keeps_files => {}
+            in_use = check, if keeps_files => {
+                former::discard_unused(&node.histories, in_use?).await?;
+                check_at = Instant::now() + former::CHECK_EVERY;
+            }
         }
     }
 }

@@ -74,7 +74,7 @@ pub(super) async fn after_journal(
     let Some(mut recording) = recording else { return change.await };
     let journaled = recording.until_on_disks(&node.histories, CONTROL).await;
     change.await?;
-    recording.until_in_store().await;
+    recording.until_in_store(&node.histories).await;
     journaled
 }
 

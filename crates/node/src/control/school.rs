@@ -75,6 +75,7 @@ fn status(knowledge: &Knowledge) -> RouteStatus {
         scorable_share: census.scorable as f64 / census.travelling.max(1) as f64,
         places: model.places() as u64,
         model_bytes: model.bytes() as u64,
+        districts_given_up: model.districts_given_up() as u64,
         inputs_waiting: 0,
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::rpc::{Fault, Result, unavailable};
 
-const REQUEST_TIME_MAX: Duration = Duration::from_secs(60);
+pub(super) const REQUEST_TIME_MAX: Duration = Duration::from_secs(60);
 /// In this time a link of 20 kbit/s carries the largest request.
 const UPLOAD_TIME_MAX: Duration = Duration::from_secs(3600);
 

@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::bucket::{ask, is_listed, require};
+use super::other_stores::OtherStore;
 use super::read::HEAD_START;
 use super::{History, HistoryNode};
 use crate::codec::{decode_stored, encode};
@@ -31,7 +32,7 @@ use crate::topology::{CONTROL, Standing};
 const ROOT: &str = "journal";
 const STATEMENT_VERSION: u8 = 1;
 /// An entry is an object of its own, and one order may revoke thousands of tokens.
-const PUTS_AT_ONCE: usize = 64;
+pub(super) const PUTS_AT_ONCE: usize = 64;
 /// How often each copy of the control log shows in the store that its cluster runs.
 pub(super) const RENEWAL_PAUSE: Duration = Duration::from_secs(10);
 
@@ -53,7 +54,17 @@ fn folder(node: &HistoryNode, group: GroupId) -> Result<String> {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Place {
     Disk(Address),
+    /// The coordinator's own.
     Store,
+    OtherStore(OtherStore),
+}
+
+/// What a place has.
+#[derive(Serialize, Deserialize)]
+pub struct Contents {
+    pub(super) notes: Notes,
+    /// For a disk, its node's `history_store`.
+    pub(super) store_url: Option<String>,
 }
 
 impl Place {
@@ -65,15 +76,13 @@ impl Place {
         matches!(self, Self::Disk(address) if node.is_down(address))
     }
 
-    pub(super) async fn read(&self, node: &HistoryNode) -> Result<Notes> {
-        match self {
-            Self::Disk(address) => call_soon(node, address, &ReadJournal).await,
-            Self::Store => {
-                let (objects, prefix) = (objects(node), prefix(node)?);
-                let all: Vec<_> = require(objects.list(Some(&ROOT.into())).try_collect()).await?;
-                Ok(all.iter().filter_map(|it| Note::parse(&prefix, it.location.as_ref())).collect())
-            }
-        }
+    pub(super) async fn read(&self, node: &HistoryNode) -> Result<Contents> {
+        let notes = match self {
+            Self::Disk(address) => return call_soon(node, address, &ReadJournal).await,
+            Self::Store => read_store(node).await?,
+            Self::OtherStore(store) => store.read(node).await?,
+        };
+        Ok(Contents { notes, store_url: None })
     }
 
     /// Adds notes durably, those that vouch last. The store tells its `progress`. A disk also deletes the
@@ -85,23 +94,36 @@ impl Place {
         passed_ms: Millis,
         progress: &Notify,
     ) -> Result<()> {
-        if let Self::Disk(address) = self {
-            return call_soon(node, address, &WriteJournal { notes, passed_ms }).await;
+        match self {
+            Self::Disk(address) => {
+                call_soon(node, address, &WriteJournal { notes, passed_ms }).await
+            }
+            Self::Store => write_store(node, notes, progress).await,
+            Self::OtherStore(store) => store.write(node, notes, progress).await,
         }
-        let (objects, prefix) = (objects(node), prefix(node)?);
-        let put = |path: Path| async move {
-            require(objects.put(&path, Bytes::new().into())).await?;
-            progress.notify_waiters();
-            Result::Ok(())
-        };
-        for vouches in [false, true] {
-            let some = notes.iter().filter(|it| it.vouches() == vouches);
-            let paths = Vec::from_iter(some.map(|it| Path::from(it.path(&prefix))));
-            let puts = stream::iter(paths).map(put).buffer_unordered(PUTS_AT_ONCE);
-            puts.try_collect::<()>().await?;
-        }
-        Ok(())
     }
+}
+
+pub(super) async fn read_store(node: &HistoryNode) -> Result<Notes> {
+    let (objects, prefix) = (objects(node), prefix(node)?);
+    let all: Vec<_> = require(objects.list(Some(&ROOT.into())).try_collect()).await?;
+    Ok(all.iter().filter_map(|it| Note::parse(&prefix, it.location.as_ref())).collect())
+}
+
+pub(super) async fn write_store(node: &HistoryNode, notes: Notes, progress: &Notify) -> Result<()> {
+    let (objects, prefix) = (objects(node), prefix(node)?);
+    let put = |path: Path| async move {
+        require(objects.put(&path, Bytes::new().into())).await?;
+        progress.notify_waiters();
+        Result::Ok(())
+    };
+    for vouches in [false, true] {
+        let some = notes.iter().filter(|it| it.vouches() == vouches);
+        let paths = Vec::from_iter(some.map(|it| Path::from(it.path(&prefix))));
+        let puts = stream::iter(paths).map(put).buffer_unordered(PUTS_AT_ONCE);
+        puts.try_collect::<()>().await?;
+    }
+    Ok(())
 }
 
 fn objects(node: &HistoryNode) -> &dyn ObjectStore {
@@ -118,9 +140,9 @@ async fn call_soon<C: Tagged>(node: &HistoryNode, address: &str, call: &C) -> Re
 pub struct ReadJournal;
 
 impl Call for ReadJournal {
-    type Reply = Notes;
+    type Reply = Contents;
 
-    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<Notes> {
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<Contents> {
         let prefix = prefix(node)?;
         let read = node.env.disk.run(move |disk| {
             let mut notes = Notes::new();
@@ -131,7 +153,8 @@ impl Call for ReadJournal {
             }
             Ok(notes)
         });
-        read.await.map_err(|error| disk_failure(node, error))
+        let notes = read.await.map_err(|error| disk_failure(node, error))?;
+        Ok(Contents { notes, store_url: node.env.remote.as_ref().map(|it| it.url.clone()) })
     }
 }
 

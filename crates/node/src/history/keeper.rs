@@ -20,7 +20,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OnceCell, oneshot};
 use tokio::time::{Instant, timeout};
 
-use super::journal::{Place, founded_as};
+use super::journal::{Contents, Place, founded_as};
+use super::other_stores::OtherStore;
 use super::read::HEAD_START;
 use super::recall::Obey;
 use super::remote::{INTERVAL, SWEEP_EVERY};
@@ -45,8 +46,8 @@ pub struct Keeper {
     state: Mutex<State>,
     /// Set once the store and the control log's disks have had their chance to answer, and once all have.
     gathered: [OnceCell<()>; 2],
-    /// Tells that a place has taken more.
-    progress: Notify,
+    /// Each tells that its place has taken more.
+    progress: Mutex<BTreeMap<Place, Arc<Notify>>>,
 }
 
 #[derive(Default)]
@@ -64,6 +65,8 @@ struct Heard {
     at: Option<Instant>,
     /// It has what the set had at this count.
     count: usize,
+    /// For a disk, its node's `history_store`.
+    store_url: Option<String>,
 }
 
 /// Fails on any node but the coordinator.
@@ -94,13 +97,18 @@ impl Keeper {
         self.state.lock().orders.passed_ms
     }
 
+    fn progress_of(&self, place: &Place) -> Arc<Notify> {
+        self.progress.lock().entry(place.clone()).or_default().clone()
+    }
+
     /// Takes in what a place has, unless that was read within `age_max`, and gives it what it lacks.
     async fn sync(&self, node: &HistoryNode, place: &Place, age_max: Duration) -> Result<()> {
         let is_fresh = |it: &Heard| it.at.is_some_and(|at| at.elapsed() < age_max);
         let mut found = Notes::new();
         if !self.state.lock().places.get(place).is_some_and(is_fresh) {
-            found = place.read(node).await?;
-            self.take_in(node, place, &found)?;
+            let contents = place.read(node).await?;
+            self.take_in(node, place, &contents)?;
+            found = contents.notes;
         }
         let (owed, count, passed_ms) = {
             let State { orders, places, .. } = &*self.state.lock();
@@ -111,7 +119,7 @@ impl Keeper {
             let owed = orders.since(known).filter(|it| !found.contains(it));
             (owed.cloned().collect(), orders.count(), orders.passed_ms)
         };
-        let outcome = place.write(node, owed, passed_ms, &self.progress).await;
+        let outcome = place.write(node, owed, passed_ms, &self.progress_of(place)).await;
         self.state.lock().places.entry(place.clone()).and_modify(|it| match outcome {
             Ok(()) => it.count = count.max(it.count),
             // It may have taken some.
@@ -120,22 +128,45 @@ impl Keeper {
         outcome
     }
 
-    fn take_in(&self, node: &HistoryNode, place: &Place, found: &Notes) -> Result<()> {
+    fn take_in(&self, node: &HistoryNode, place: &Place, contents: &Contents) -> Result<()> {
+        let Contents { notes: found, store_url } = contents;
         let own = node.view()?.cluster;
         let lineage = node.of(CONTROL)?.catalog().lineage_as(own, founded_as(node)?);
         let State { orders, places, finds } = &mut *self.state.lock();
         let count = orders.count();
         match place {
             Place::Disk(_) => orders.merge(found),
+            Place::OtherStore(_) => {}
             Place::Store => {
                 orders.merge_stored(found, lineage.ancestors.into_iter().chain([own]).collect());
             }
         }
         let vouches = found.iter().filter(|it| it.vouches()).cloned().collect();
-        let heard = Heard { vouches, at: Some(Instant::now()), count: orders.count_in(found) };
+        let heard = Heard {
+            vouches,
+            at: Some(Instant::now()),
+            count: orders.count_in(found),
+            store_url: store_url.clone(),
+        };
         let is_first = places.insert(place.clone(), heard).is_none();
         *finds += usize::from(orders.count() > count || (is_first && *place == Place::Store));
         Ok(())
+    }
+
+    /// The stores that nodes have in place of this one's, each through one of them that is not down.
+    fn other_stores(&self, node: &HistoryNode) -> Vec<Place> {
+        let own = node.env.remote.as_ref().map(|it| &it.url);
+        let mut ways = BTreeMap::new();
+        for disk in disks(node) {
+            let url = self.state.lock().places.get(&disk).and_then(|it| it.store_url.clone());
+            if let (Place::Disk(address), Some(url)) = (disk, url)
+                && Some(&url) != own
+                && !node.is_down(&address)
+            {
+                ways.entry(url).or_insert(address);
+            }
+        }
+        ways.into_iter().map(|(url, via)| Place::OtherStore(OtherStore { url, via })).collect()
     }
 
     /// Fails if a node that is up does.
@@ -224,15 +255,23 @@ impl Recording {
         Ok(())
     }
 
-    /// Waits for the store for as long as it takes more.
-    pub async fn until_in_store(self) {
-        let Some(is_done) = self.in_store else { return };
-        let takes_more = || timeout(STORE_SILENCE_MAX, self.keeper.progress.notified());
-        tokio::select! {
-            biased;
-            _ = is_done => {}
-            () = async { while takes_more().await.is_ok() {} } => {}
-        }
+    /// Waits for each store for as long as that one takes more. The disks have told by now which there are.
+    pub async fn until_in_store(self, node: &HistoryNode) {
+        let Self { keeper, in_store, .. } = self;
+        let own = in_store.map(|is_done| (keeper.progress_of(&Place::Store), is_done));
+        let others = keeper.other_stores(node).into_iter();
+        let others = others.map(|it| (keeper.progress_of(&it), keeper.send(node, it)));
+        let sent = Vec::from_iter(own.into_iter().chain(others));
+        join_all(sent.into_iter().map(until_done_or_silent)).await;
+    }
+}
+
+async fn until_done_or_silent((progress, is_done): (Arc<Notify>, oneshot::Receiver<Place>)) {
+    let takes_more = || timeout(STORE_SILENCE_MAX, progress.notified());
+    tokio::select! {
+        biased;
+        _ = is_done => {}
+        () = async { while takes_more().await.is_ok() {} } => {}
     }
 }
 
@@ -252,7 +291,7 @@ impl Call for Record {
         recording.until_on_disks(node, self.0).await?;
         // The next coordinator must read the disks only after this.
         node.replica(CONTROL).ok_or(Fault::Elsewhere(None))?.read_barrier().await?;
-        recording.until_in_store().await;
+        recording.until_in_store(node).await;
         Ok(())
     }
 }
@@ -336,7 +375,12 @@ impl Call for AskOrders {
 /// A store that hangs holds up no disk, and a log without a leader holds up neither.
 pub(super) async fn run(node: &HistoryNode, history: &History) {
     if history.group == CONTROL {
-        tokio::join!(tend_disks(node, history), tend_store(node, history), tell_logs(node));
+        tokio::join!(
+            tend_disks(node, history),
+            tend_store(node, history),
+            tend_other_stores(node, history),
+            tell_logs(node)
+        );
     }
 }
 
@@ -368,16 +412,41 @@ async fn tend_disks(node: &HistoryNode, history: &History) {
     }
 }
 
+fn store_age_max(history: &History) -> Duration {
+    if history.catalog().lineage.is_drill() { FOLLOW_EVERY } else { SWEEP_EVERY }
+}
+
 async fn tend_store(node: &HistoryNode, history: &History) {
     while let Some(store) = Place::store(node) {
         let mut failure = None;
         if let Ok(keeper) = keeper(node) {
             keeper.until_gathered(node).await.ok();
-            let is_drill = history.catalog().lineage.is_drill();
-            let age_max = if is_drill { FOLLOW_EVERY } else { SWEEP_EVERY };
-            failure = keeper.sync(node, &store, age_max).await.err();
+            failure = keeper.sync(node, &store, store_age_max(history)).await.err();
         }
         history.note_trouble(Job::StoredJournal, failure.map(|it| it.to_string()));
+        node.next_tick(INTERVAL).await;
+    }
+}
+
+/// The coordinator's own store may be the one that hangs, so these do not wait for it.
+async fn tend_other_stores(node: &HistoryNode, history: &History) {
+    loop {
+        let mut failure = None;
+        if let Ok(keeper) = keeper(node) {
+            let tend = async |place: Place| {
+                let outcome = keeper.sync(node, &place, store_age_max(history)).await;
+                if let (Err(Fault::Elsewhere(_)), Place::OtherStore(store)) = (&outcome, place) {
+                    // That node has a new store, which the next reading of its disk tells.
+                    keeper.state.lock().places.entry(Place::Disk(store.via)).and_modify(|it| {
+                        (it.at, it.store_url) = (None, None);
+                    });
+                }
+                outcome.err().filter(|it| matches!(it, Fault::Service(_)))
+            };
+            let failures = join_all(keeper.other_stores(node).into_iter().map(tend)).await;
+            failure = failures.into_iter().flatten().next();
+        }
+        history.state.lock().other_store_failure = failure.map(|it| it.to_string());
         node.next_tick(INTERVAL).await;
     }
 }

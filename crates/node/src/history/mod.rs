@@ -11,6 +11,7 @@
 mod bucket;
 pub mod compaction;
 pub mod folder;
+pub mod former;
 mod home;
 mod inherit;
 pub mod journal;
@@ -21,6 +22,7 @@ pub mod logs;
 mod loss;
 pub mod machine;
 pub mod missed;
+pub mod other_stores;
 pub mod read;
 mod recall;
 pub mod remote;
@@ -31,7 +33,6 @@ pub mod takeover;
 pub mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -76,6 +77,9 @@ crate::rpc::calls! {
     209 => keeper::AskOrders,
     210 => recall::Obey,
     211 => keeper::HandIn,
+    212 => former::AskInUse,
+    213 => other_stores::ReadStore,
+    214 => other_stores::WriteStore,
 }
 
 /// How long a file outlasts its merge, for the exports and backups that are under way.
@@ -172,6 +176,8 @@ struct State {
     cramped: BTreeSet<&'static str>,
     /// What is going wrong.
     trouble: BTreeMap<Job, String>,
+    /// Why another node's store takes no orders. That is no fault of this node, so it only warns.
+    other_store_failure: Option<String>,
 }
 
 /// A job's trouble may be the cause of that of a later one.
@@ -438,18 +444,9 @@ impl HistoryNode {
         let waiting = cramped.iter().map(|job| format!("{job} waits for room on the disk"));
         let undone = copies.values().flat_map(|it| lineage::warnings(self, it));
         let undone = BTreeSet::from_iter(undone).into_iter().map(String::from);
-        awaited.into_iter().map(unfound).chain(waiting).chain(undone).collect()
+        let others = copies.values().filter_map(|it| it.state.lock().other_store_failure.clone());
+        awaited.into_iter().map(unfound).chain(waiting).chain(undone).chain(others).collect()
     }
-}
-
-/// Deletes the history of the groups that have left this node.
-pub async fn discard_moved(node: &HistoryNode, topology: &Topology) -> io::Result<()> {
-    for group in folder::groups(node).await? {
-        if topology.groups.get(group as usize).is_some_and(|it| !it.holders.contains(&node.id)) {
-            Folder::new(node, group).discard().await?;
-        }
-    }
-    Ok(())
 }
 
 /// Waits until the node can afford to write so much history. By default, a piece of a copy that `took`

@@ -244,14 +244,21 @@ async fn commit(
         tombstones: &catalog.tombstones,
         old_orders: has_unnamed.then(|| unnamed::orders(node)).flatten(),
     };
+    let room_bytes = (node.least_memory_a_shard(copy) / MEMORY_DIVISOR).min(UNFILED_BYTES_MAX);
+    // Alarms have as much room again, since the rest may keep theirs full for most of a minute.
+    let has_room_for = |fix: &Fix| match fix.alarms.is_empty() {
+        true => unfiled_bytes < room_bytes,
+        false => unfiled_bytes < 2 * room_bytes,
+    };
     let (mut verdicts, mut kept) = (Vec::new(), FixBatch::default());
     for (vehicle, fix) in rows {
         let dated = fix.on_track(received_ms, screen.ahead_ms_max);
         // An alarm of the present does not wait for a restore's erasures, as no timely fix does.
         let is_fresh = dated.time_ms >= received_ms - charter.settings.lateness_ms;
-        verdicts.push(match knows_erasures || (is_fresh && !fix.alarms.is_empty()) {
-            true => screen.judge(vehicle, &dated),
-            false => Verdict::Deferred,
+        let may_judge = knows_erasures || (is_fresh && !fix.alarms.is_empty());
+        verdicts.push(match may_judge.then(|| screen.judge(vehicle, &dated)) {
+            Some(Verdict::Kept) if !has_room_for(&fix) => Verdict::Deferred,
+            verdict => verdict.unwrap_or(Verdict::Deferred),
         });
         if verdicts.last() == Some(&Verdict::Kept) {
             // A misdated row may be one that was erased, whose place must not come back.
@@ -264,12 +271,16 @@ async fn commit(
     if kept.is_empty() {
         return Ok(verdicts);
     }
-    let room_bytes = node.least_memory_a_shard(copy) / MEMORY_DIVISOR;
-    let room_bytes = room_bytes.min(UNFILED_BYTES_MAX);
-    let wants_room = unfiled_bytes + kept.as_bytes().len() as u64 >= room_bytes / 2;
+    // An early checkpoint costs time and memory for the whole fleet, and a full shard has neither to spare.
+    // Just then there is no end of late fixes, since those of every refused vehicle come back as such.
+    // So it asks for one only when its alarms have used half of their own room.
+    let bytes = unfiled_bytes + kept.as_bytes().len() as u64;
+    let wants_room = match node.fill(copy).has_its_fleet() {
+        true => kept.has_alarms() && bytes >= room_bytes + room_bytes / 2,
+        false => bytes >= room_bytes / 2,
+    };
     let header = LateHeader { received_ms, erased_before_ms: catalog.erased_before_ms, wants_room };
-    let has_room =
-        has_time && unfiled_bytes < room_bytes && room(node, copy).pressure(false).is_none();
+    let has_room = has_time && room(node, copy).pressure(false).is_none();
     let is_kept = has_room
         && match copy.propose_late(header, &kept).await {
             Err(Fault::Service(ServiceError::Overloaded(_))) => false,

@@ -38,7 +38,7 @@ use convoy_service::Admission;
 use serde::{Deserialize, Serialize};
 
 use self::queue::{Batch, Outcome, Part, Run};
-pub use self::reservation::BYTES_A_VEHICLE;
+pub use self::reservation::{BYTES_A_VEHICLE, SLEEPER_BYTES};
 use crate::base::BaseNode;
 use crate::history::HistoryNode;
 use crate::rpc::{Call, Fault, Result, unavailable};

@@ -24,6 +24,9 @@ const FIX_BYTES: usize = 11;
 /// The fixes that are reserved with each vehicle. One that reports every 8 s has 17 held, by default.
 pub const FIXES_A_VEHICLE: usize = 20;
 pub const BYTES_A_VEHICLE: usize = VEHICLE_BYTES + FIXES_A_VEHICLE * FIX_BYTES;
+/// What is set aside besides, for a vehicle's row among the sleepers. A whole fleet can fall silent at
+/// once, and its rows then come a minute before its fixes go.
+pub const SLEEPER_BYTES: usize = 64;
 
 /// How often a node holds a long ID at the peak of a slice, if its vehicle is in a group.
 const ID_COPIES: usize = 8;
@@ -189,8 +192,12 @@ impl Ledger {
         let free = (fill.vehicles_max + fill.vehicles_max / 16).saturating_sub(fill.vehicles);
         let lately = account.newcomers.add(fixes, now_ms, NEWCOMERS_SPAN_MS);
         let takes = token.is_some() && lately <= free as f64 / 2.0;
-        if let Some((_, count)) = account.taken.back_mut().filter(|_| !takes) {
-            *count = count.saturating_sub(fixes);
+        if !takes {
+            // They will never be held, so they must not make a flood of the token's other vehicles.
+            account.offered.sum = (account.offered.sum - fixes as f64).max(0.0);
+            if let Some((_, count)) = account.taken.back_mut() {
+                *count = count.saturating_sub(fixes);
+            }
         }
         takes
     }
@@ -287,6 +294,22 @@ mod tests {
     #[test]
     fn a_steady_token_may_use_nearly_all_the_room() {
         assert_eq!(refusals([(13_000, 0..900)]), [[0; 0]]);
+    }
+
+    /// N25. Its vehicles report a little oftener than the reserve assumes, as the first to get in do.
+    #[test]
+    fn a_tokens_refused_vehicles_cost_its_held_ones_nothing() {
+        let (settings, mut ledger) = (Settings::default(), Ledger::default());
+        let mut held = BTreeMap::<Slice, usize>::new();
+        for now_ms in (0..600_000).step_by(100) {
+            let now = settings.slice_of(now_ms);
+            held.retain(|slice, _| now - slice <= slices_held(&settings));
+            let fill = Fill { vehicles: 50_000, fixes: held.values().sum(), ..EMPTY };
+            let takes = ledger.takes_fixes((Some(1), 750 + 500), &fill, &settings, now_ms);
+            assert!(takes, "it was refused at {now_ms} ms");
+            ledger.takes_newcomers((Some(1), 500), &Fill { vehicles: 60_000, ..fill }, now_ms);
+            *held.entry(now).or_default() += 750;
+        }
     }
 
     #[test]

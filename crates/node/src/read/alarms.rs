@@ -72,20 +72,30 @@ impl Call for ReadAlarms {
         }
         let history = node.histories.of(node.log_of(shard)?)?;
         let query = |kind, window| Query { shard, kind, window, vehicles: None };
+        let is_sos = wanted == WantedAlarms::RecentSos;
         let look = |state: &State| {
             let sealed = state.shard.sealed();
             let is_page = wanted == WantedAlarms::Sealed;
             let from_ms = settings.close_of(if is_page { after } else { after.max(sealed - 1) });
             let list = |kind| query(kind, from_ms..Millis::MAX).sources(state, &history);
             let [(timely, erasures), (late, _)] = [Kind::Fixes, Kind::Late].map(list);
-            let files = [timely, late];
+            let (mut files, mut in_memory) = ([timely, late], state.shard.unfiled_alarms());
+            // The newest files may still be waiting for their turn to be written.
+            for sources in files.iter_mut().filter(|_| is_sos) {
+                if let Some(Source::Recent(name, _)) = sources.last()
+                    && let Some(rows) = state.archive.sos_in(name)
+                {
+                    in_memory.extend_from_slice(rows);
+                    sources.pop();
+                }
+            }
             let through =
                 if is_page { sealed.min(page_end(&settings, after, &files)) } else { after };
             let until_ms = if is_page { settings.close_of(through) } else { Millis::MAX };
-            let unfiled = (state.shard.unfiled_alarms(), state.archive.late().clone());
+            let unfiled = (in_memory, state.archive.late().clone());
             (through, from_ms..until_ms, files, erasures, unfiled)
         };
-        let (through, window, files, erasures, (timely, late)) = copy.machine.glance(look).await;
+        let (through, window, files, erasures, (in_memory, late)) = copy.machine.glance(look).await;
         let mut blocks = Vec::new();
         for (kind, files) in [Kind::Fixes, Kind::Late].into_iter().zip(files) {
             for file in files.into_iter().filter(|it| it.span_ms().0 < window.end) {
@@ -97,7 +107,6 @@ impl Call for ReadAlarms {
             }
         }
         // The background threads may be busy with a long export, and an SOS must not queue behind that.
-        let is_sos = wanted == WantedAlarms::RecentSos;
         let threads = if is_sos { &node.env.urgent } else { &node.env.background };
         let work = move || {
             let (filter, mut rows) = (Filter { keep_from_ms: window.start, erasures }, Vec::new());
@@ -108,7 +117,7 @@ impl Call for ReadAlarms {
                     rows.push((Vehicle::from_utf8_lossy(id), fix, received_ms));
                 }
             };
-            timely.iter().for_each(|(id, fix, at_ms)| take((id.as_bytes(), *fix, *at_ms)));
+            in_memory.iter().for_each(|(id, fix, at_ms)| take((id.as_bytes(), *fix, *at_ms)));
             late.rows_in(&window).for_each(&mut take);
             for block in blocks.iter().filter(|it| has_alarms(it).unwrap_or(true)) {
                 for (id, rows) in decode_block(block).map_err(unavailable)?.iter() {

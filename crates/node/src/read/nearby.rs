@@ -30,7 +30,7 @@ use crate::shard::State;
 
 const PATIENCE: Duration = Duration::from_secs(900);
 /// A shard that has had no leader for so long is left out. That outlasts a failover.
-const ABSENCE: Duration = Duration::from_millis(1_500);
+pub(super) const ABSENCE: Duration = Duration::from_millis(1_500);
 /// The most fixes that one search keeps in all shards, unless they are very many.
 const KEPT_MAX: usize = 16_000_000;
 const KEPT_A_SHARD: [usize; 2] = [100_000, 2_000_000];

@@ -14,9 +14,11 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::ReadNode;
+use super::absence::unless_absent;
 use super::export::{Query, Source};
+use super::nearby::ABSENCE;
 use crate::base::replicas::require_current;
-use crate::rpc::{Call, Fault, Result};
+use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::shard::owners::{Guess, Premise};
 
 const VEHICLES_MAX: usize = 1_000;
@@ -220,11 +222,36 @@ impl Call for ReadTracks {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// Only the fixes that detection has seen.
+    Timely,
+    /// Whole tracks. It outlasts a slow failover.
+    Replay,
+    /// The whole track that a search goes by. It gives up on a shard as soon as the search would.
+    Search,
+}
+
+async fn ask(
+    node: &ReadNode,
+    call: ReadTracks,
+    purpose: Purpose,
+) -> Result<<ReadTracks as Call>::Reply> {
+    let log = node.log_of(call.shard)?;
+    let read = node.call_group(log, &call, Bytes::new(), PATIENCE);
+    if purpose != Purpose::Search {
+        return read.await;
+    }
+    let name = node.view()?.topology.name(log);
+    let reply = unless_absent(node, call.shard, ABSENCE, read).await?;
+    reply.ok_or_else(|| unavailable(format!("{name} has this vehicle's positions, and no leader")))
+}
+
 pub async fn gather(
     node: &ReadNode,
     vehicles: Vec<Vehicle>,
     window: Range<Millis>,
-    is_whole: bool,
+    purpose: Purpose,
 ) -> Result<WholeTracks> {
     if vehicles.len() > VEHICLES_MAX || window.end.saturating_sub(window.start) > WINDOW_MS_MAX {
         let limits = format!(
@@ -235,6 +262,7 @@ pub async fn gather(
     }
     let settings = node.known_charter()?.settings;
     let closed = settings.closed_at(window.start.max(0) - settings.ahead_ms_max);
+    let is_whole = purpose != Purpose::Timely;
     let mut guess = Guess::first(node, PATIENCE)?;
     loop {
         let mut by_shard = BTreeMap::<_, BTreeSet<_>>::new();
@@ -249,7 +277,7 @@ pub async fn gather(
         let calls = by_shard.into_iter().map(|(shard, vehicles)| {
             let (premise, vehicles) = (guess.premise(shard, closed), Vec::from_iter(vehicles));
             let call = ReadTracks { shard, premise, vehicles, window: window.clone(), is_whole };
-            async move { node.call_group(node.log_of(shard)?, &call, Bytes::new(), PATIENCE).await }
+            ask(node, call, purpose)
         });
         if let Some(parts) = Option::<Vec<_>>::from_iter(try_join_all(calls).await?) {
             let mut tracks = BTreeMap::<_, Vec<_>>::new();

@@ -51,6 +51,7 @@ fn useful_from(status: &ClusterStatus) -> Option<Slice> {
         if status.published >= forgotten { forgotten } else { whole_from(erased_ms) }
     });
     let retained = Some(status.fixes_retained_from).filter(|&from| from > charter.first_slice);
+    let retained = retained.map(|from| whole_from(settings.start_of(from)));
     let ruled = charter.versions.last().map(|it| it.from_slice);
     let ruled = ruled.filter(|&from| from > charter.first_slice);
     erased.max(retained).max(ruled).filter(|_| settings.routes)

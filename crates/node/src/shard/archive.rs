@@ -10,7 +10,7 @@ use std::mem::take;
 use std::ops::Range;
 
 use bytes::Bytes;
-use convoy_core::Millis;
+use convoy_core::{Alarms, Fix, Millis, Vehicle};
 use convoy_detect::{Edition, Shard};
 use convoy_formats::archive::{PackedEncoder, recode};
 use convoy_history::{Kind, Span, cover, overlaps};
@@ -46,6 +46,17 @@ pub struct Archive {
     /// What the last checkpoint since the start was told to keep.
     #[serde(skip)]
     keep_from_ms: Option<Millis>,
+    /// The rows with an SOS in each file of the last cut. An SOS must not wait until that is written.
+    #[serde(skip)]
+    sos_of_last_cut: Vec<(String, Vec<AlarmRow>)>,
+}
+
+/// A fix with its vehicle and its `received` time.
+type AlarmRow = (Vehicle, Fix, Millis);
+
+fn sos_among<'a>(rows: impl Iterator<Item = (&'a [u8], Fix, Millis)>) -> Vec<AlarmRow> {
+    let pressed = rows.filter(|(_, fix, _)| fix.alarms.contains(Alarms::SOS));
+    pressed.map(|(id, fix, at_ms)| (Vehicle::from_utf8_lossy(id), fix, at_ms)).collect()
 }
 
 /// What readers rely on.
@@ -175,6 +186,11 @@ impl Archive {
         &self.open_late
     }
 
+    /// The rows of a file that have an SOS, if it is of the last cut.
+    pub fn sos_in(&self, name: &str) -> Option<&[AlarmRow]> {
+        self.sos_of_last_cut.iter().find(|(cut, _)| cut == name).map(|(_, rows)| &rows[..])
+    }
+
     /// Lists the unfiled fixes as the next files, and returns the work of making those.
     pub fn cut(
         &mut self,
@@ -187,6 +203,10 @@ impl Archive {
         let is_coded = shard.edition() < Edition::Fifth;
         let late = take(&mut self.open_late);
         let late = late.span().map(|span| (self.late.add(Kind::Late, span), late));
+        let of_timely = timely.iter().map(|(name, it, _)| (name.clone(), sos_among(it.alarms())));
+        let ever = Millis::MIN..Millis::MAX;
+        let of_late = late.iter().map(|(name, it)| (name.clone(), sos_among(it.rows_in(&ever))));
+        self.sos_of_last_cut = of_timely.chain(of_late).collect();
         move || {
             let timely = timely.map(|(name, fixes, span)| {
                 let file = encode_timely(fixes, span);
@@ -210,7 +230,7 @@ impl Archive {
 
 #[cfg(test)]
 mod tests {
-    use convoy_core::{Fix, FixBatch, Point, Settings};
+    use convoy_core::{FixBatch, Point, Settings};
     use convoy_detect::PackedFixes;
     use convoy_formats::archive;
 
@@ -229,6 +249,28 @@ mod tests {
         let loaded = Archive::load(&archive.save()).unwrap();
         assert_eq!(loaded.expired_ms(), 7);
         assert_eq!(Vec::from_iter(loaded.files(Kind::Late)), [("late-00000001".into(), (9, 9))]);
+    }
+
+    #[test]
+    fn an_sos_can_be_read_from_a_cut_before_its_files_are_made() {
+        let settings = Settings::default();
+        let received_ms = settings.close_of(99);
+        let calm = Fix::new(received_ms, Point::from_degrees(50.0, 8.0));
+        let (sos, mut batch) = (Fix { alarms: Alarms::SOS, ..calm }, FixBatch::default());
+        batch.push(b"calm", &calm).unwrap();
+        batch.push(b"pressed", &sos).unwrap();
+        let rows = Bytes::copy_from_slice(batch.as_bytes());
+        let (mut archive, mut shard) = (Archive::default(), Shard::new(settings, 0, 1, 100));
+        shard.take_packed(&PackedFixes::named(rows.clone(), received_ms));
+        archive.note_saved(received_ms);
+        let header = LateHeader { received_ms, erased_before_ms: None, wants_room: false };
+        archive.push_late(header, rows);
+        let _unmade = archive.cut(&mut shard);
+        for name in ["fixes-00000000", "late-00000000"] {
+            assert_eq!(archive.sos_in(name).unwrap(), [("pressed".into(), sos, received_ms)]);
+        }
+        let _next = archive.cut(&mut shard);
+        assert_eq!(archive.sos_in("fixes-00000000"), None);
     }
 
     #[test]

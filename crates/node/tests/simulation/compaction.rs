@@ -42,6 +42,10 @@ const EAGER: HistoryLimits = HistoryLimits { adopt_files: 1, first_fan_in: 2, fa
 /// Five minutes, which is 60 s of the simulation.
 const LOCAL_MS: Millis = 300_000;
 
+fn empty_store() -> Store {
+    Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()))
+}
+
 /// The store that a cluster is founded with.
 fn remote(store: &Store) -> RemoteStore {
     RemoteStore { objects: store.clone(), url: "s3://fleet/history".into(), after_ms: LOCAL_MS }
@@ -55,7 +59,7 @@ fn wrong_remote() -> RemoteStore {
 
 /// Odd seeds move history to the store.
 async fn found_quiet(seed: u64, machines: usize) -> (Arc<Cluster>, Store) {
-    let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+    let store = empty_store();
     let remote = (seed % 2 == 1).then(|| remote(&store));
     (Cluster::found_with_history(seed, machines, EAGER, remote).await, store)
 }

@@ -81,6 +81,55 @@ fn a_full_cluster_takes_the_sos_of_a_vehicle_that_it_does_not_hold() {
     });
 }
 
+/// N25. A shard has room for some 2,000 late fixes, which each checkpoint frees. The usual one comes
+/// once a minute.
+#[test]
+fn late_fixes_cost_a_full_shard_no_further_checkpoints_and_are_still_kept() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found_with_a_small_node(seed, 8 << 20).await;
+        sleep(seconds(3.0)).await;
+        let (from_ms, mut kept) = (cluster.now_ms() - 86_400_000, 0);
+        while cluster.now_ms() < from_ms + 86_400_000 + 120_000 {
+            report(&cluster, 0..16_000).await;
+            let mut late = FixBatch::default();
+            for second in kept..kept + 1_000 {
+                let fix = Fix::new(from_ms + 1_000 * second, Point::from_degrees(50.0, 8.0));
+                late.push(b"refused", &fix).unwrap();
+            }
+            if cluster.node(0).unwrap().ingest("", late).await.verdicts[0] == Verdict::Kept {
+                kept += 1_000;
+            }
+            sleep(seconds(0.6)).await;
+        }
+        assert!((4_000..=9_000).contains(&kept), "{kept} were kept in two minutes");
+    });
+}
+
+/// N983. Trackers send an SOS with the time of their last fix.
+#[test]
+fn a_late_sos_is_kept_at_once_by_a_full_shard_whose_room_for_late_fixes_is_taken() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found_with_a_small_node(seed, 8 << 20).await;
+        sleep(seconds(3.0)).await;
+        let (mut time_ms, mut deferred) = (cluster.now_ms() - 86_400_000, 0);
+        for _ in 0..20 {
+            report(&cluster, 0..16_000).await;
+            let mut late = FixBatch::default();
+            for row in 0..500 {
+                time_ms += 1_000;
+                let alarms = if row == 0 { Alarms::SOS } else { Alarms::default() };
+                let fix = Fix { alarms, ..Fix::new(time_ms, Point::from_degrees(50.0, 8.0)) };
+                late.push(b"refused", &fix).unwrap();
+            }
+            let verdicts = cluster.node(0).unwrap().ingest("", late).await.verdicts;
+            assert_eq!(verdicts[0], Verdict::Kept);
+            deferred += usize::from(verdicts[1] == Verdict::Deferred);
+            sleep(seconds(0.6)).await;
+        }
+        assert!(deferred > 0, "the room was never taken");
+    });
+}
+
 /// Its cores could take five times as many. The limit is the same whichever node leads a shard.
 #[test]
 fn a_cluster_takes_no_more_vehicles_than_its_smallest_memory_holds() {
@@ -266,9 +315,9 @@ fn a_large_steady_token_is_still_told_from_a_flood_after_all_nodes_restart() {
 fn long_ids_count_against_the_room_for_vehicles_until_they_are_gone() {
     run_all(0..1, async |seed| {
         let cluster = Cluster::found_with_a_small_node(seed, 7_200_000).await;
-        // Once they are gone, where they fell silent takes all the eighth that sleepers may hold.
+        // Once they are gone, where they fell silent takes only what is set aside for that.
         let beside_long_ids = 12_000 * BYTES_A_VEHICLE / (BYTES_A_VEHICLE + 8 * 128);
-        for (id_bytes, room) in [(128, beside_long_ids), (24, 12_000 / 8 * 7)] {
+        for (id_bytes, room) in [(128, beside_long_ids), (24, 12_000)] {
             sleep(seconds(60.0)).await;
             let mut saved = 0;
             for row in 0..75 {

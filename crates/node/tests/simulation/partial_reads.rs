@@ -2,10 +2,11 @@
 
 use convoy_core::nearby::{Centre, Nearby};
 use convoy_core::{Fix, FixBatch, Point, Verdict};
+use convoy_detect::shard_of;
 use convoy_service::{Area, ClusterStatus, Order, Phrase, Service};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, SHARDS};
 use crate::runner::run_all;
 use crate::seconds;
 
@@ -98,5 +99,47 @@ fn reads_answer_from_the_shards_that_have_a_leader_and_say_what_is_missing() {
         cluster.heal().await;
         let whole = node.sight(AROUND, VANS, "").await.unwrap();
         assert_eq!((whole.found.total, whole.missing_share), (VANS as u64, 0.0));
+    });
+}
+
+/// Even seeds kill two of the shard's holders, and odd ones cut them off.
+#[test]
+fn the_centre_of_a_search_is_refused_soon_without_a_leader_while_a_replay_waits_for_one() {
+    run_all(0..4, async |seed| {
+        let cluster = Cluster::found(seed, 6).await;
+        sleep(seconds(30.0)).await;
+        let logs = cluster.heal().await.replicas;
+        let from_ms = cluster.now_ms();
+        assert_eq!(report(&cluster).await, VANS);
+        let team = &logs[1 + shard_of(b"van-0", SHARDS)].wanted;
+        let (down, up): (Vec<_>, Vec<_>) =
+            (0..6).partition(|it| team[..2].contains(&cluster.servers[*it].address));
+        let (node, until_ms) = (cluster.node(up[seed as usize]).unwrap(), cluster.now_ms() + 1);
+        let centre = || node.centre_track("van-0".into(), from_ms, until_ms);
+        let track = centre().await.unwrap().tracks;
+        assert_eq!(track[0].1.len(), 1);
+
+        for &server in &down {
+            match seed % 2 {
+                0 => cluster.crash(server),
+                _ => cluster.net.isolate(&cluster.servers[server].address),
+            }
+        }
+        sleep(seconds(5.0)).await;
+        let began = Instant::now();
+        assert!(centre().await.is_err());
+        assert!(began.elapsed() < seconds(2.0), "the refusal took {:?}", began.elapsed());
+
+        let slow_failover = async {
+            sleep(seconds(15.0)).await;
+            cluster.net.heal();
+            // A restarted copy votes only once it has heard from both others.
+            for &server in down.iter().filter(|_| seed % 2 == 0) {
+                cluster.start(server).await;
+            }
+        };
+        let replay = node.whole_tracks(vec!["van-0".into()], from_ms, until_ms);
+        assert_eq!(tokio::join!(replay, slow_failover).0.unwrap().tracks, track);
+        assert_eq!(centre().await.unwrap().tracks, track);
     });
 }

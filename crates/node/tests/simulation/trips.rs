@@ -47,13 +47,15 @@ fn route_alerts_equal_the_references_while_their_memory_shrinks_and_grows() {
         cluster.until("the roads are learned", |it| it.routes.inputs_waiting == 0).await;
         // The first odd trips are reported before the model forgets their roads.
         sleep(seconds(60.0)).await;
-        assert!(node.status().await.unwrap().routes.model_bytes > 1 << 20);
+        let routes = node.status().await.unwrap().routes;
+        assert!(routes.model_bytes > 1 << 20 && routes.districts_given_up == 0, "{routes:?}");
         let set = |mib| {
             let values = [("route_memory_mib".into(), mib)].into();
             node.order(Order::Set { values, from_slice: None })
         };
         set(1.0).await.unwrap();
         cluster.until("the model has shrunk", |it| it.routes.model_bytes <= 768 << 10).await;
+        assert!(node.status().await.unwrap().routes.districts_given_up > 0);
         set(2_048.0).await.unwrap();
         let coordinator = cluster.coordinator().unwrap();
         cluster.crash(coordinator);

@@ -88,6 +88,11 @@ struct Worth {
 }
 
 impl Model {
+    /// In how many districts it judges nobody. That includes those which it is learning again.
+    pub fn districts_given_up(&self) -> usize {
+        self.districts.given_up.len()
+    }
+
     /// Whether any cell round a point has been given up, so that nothing can be said of who drives there.
     #[inline]
     pub(crate) fn has_given_up(&self, point: Point) -> bool {

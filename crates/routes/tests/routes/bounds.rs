@@ -76,12 +76,14 @@ fn a_full_model_stays_in_its_bound_as_it_learns_and_keeps_a_busy_district_whole(
         world.now_s += 10.0;
         most_bytes = most_bytes.max(knowledge.model().bytes());
         assert!(number > 0 || knows(&knowledge, Point::default()));
+        assert!(number > 0 || knowledge.model().districts_given_up() == 0);
     }
     assert!(knows(&knowledge, world.point([-2e3, 0.0])));
     let start_of =
         |number| Point { lat_e7: number / 40 * 2_000_000, lon_e7: number % 40 * 200_000 };
     assert!((0..4_000).filter(|&number| knows(&knowledge, start_of(number))).count() < 1_000);
     assert!((700 << 10..=768 << 10).contains(&most_bytes), "{most_bytes} bytes");
+    assert!(knowledge.model().districts_given_up() > 0);
 
     let (mut copy, parts) = Knowledge::load_head(&knowledge.save_head()).unwrap();
     (0..parts).for_each(|part| copy.load_part(&knowledge.save_part(part)).unwrap());

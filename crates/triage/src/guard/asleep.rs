@@ -4,7 +4,8 @@
 
 use std::collections::BTreeSet;
 
-use convoy_core::{Fix, Millis, Point, Vehicle, rest};
+use convoy_core::rest::{self, SAME_PLACE_M};
+use convoy_core::{Fix, Millis, Point, Vehicle};
 
 use super::Guard;
 use super::crossing::speed_mps;
@@ -16,9 +17,7 @@ use crate::state::{State, walk};
 /// One that was heard this lately has gone dark. One that was not has been left somewhere.
 const DARK_WITHIN_MS: Millis = 3_600_000;
 /// A silence is a sleep once it has lasted this long, and three of the tracker's intervals.
-const SLEEP_MS: Millis = 120_000;
-/// Two sound fixes of one place are at most this far apart.
-const SAME_PLACE_M: f64 = 2.0 * ERROR_M;
+pub const SLEEP_MS: Millis = 120_000;
 /// A reflection throws a fix about this far at most.
 const THROWN_M: f64 = 300.0;
 /// No truck gathers speed faster.
@@ -53,7 +52,11 @@ fn reckoned(first: &Fix, second: &Fix, third: &Fix) -> Point {
 
 /// Whether a track ends on a steady course, from which no truck can swerve to a later fix.
 fn is_thrown_off(track: &[Fix], fix: &Fix) -> bool {
-    let [.., earlier, before, last] = track else { return false };
+    let Some((last, older)) = track.split_last() else { return false };
+    // Between fixes that are much closer in time than the later one, noise would pass for a course.
+    let before_ms = last.time_ms - (fix.time_ms - last.time_ms) / 2;
+    let older = &older[..older.partition_point(|it| it.time_ms <= before_ms)];
+    let [.., earlier, before] = older else { return false };
     let stray_m = ERROR_M + STRAY_PART * before.point.distance_m(last.point);
     let is_steady = reckoned(earlier, before, last).distance_m(last.point) <= stray_m;
     let since_s = |it: &Fix| (fix.time_ms - it.time_ms) as f64 / 1e3;
@@ -74,6 +77,18 @@ fn heads_for(track: &[Fix], fix: &Fix) -> bool {
         && last.point.moved_m(ahead_m).distance_m(fix.point) <= ERROR_M.max(STRAY_PART * way_m)
 }
 
+/// Whether some fixes show a truck under way: one between the first and the last is away from both, and on the
+/// way from one to the other. A reflection leaves each fix at one end.
+fn is_under_way(few: &[Fix]) -> bool {
+    let [first, between @ .., last] = few else { return false };
+    let since_s = |it: &Fix| (last.time_ms - it.time_ms) as f64 / 1e3;
+    between.iter().any(|fix| {
+        let pulled_m = ERROR_M + PULL_MPS2 * since_s(fix) * since_s(first) / 2.0;
+        [first, last].iter().all(|end| end.point.distance_m(fix.point) > ERROR_M)
+            && reckoned(first, fix, last).distance_m(last.point) <= pulled_m
+    })
+}
+
 impl Scene<'_> {
     /// A fix in a zone, of a vehicle that wakes from a sleep before which only some of its last fixes were
     /// there. One of them was wild, or it had only just driven in. No more fixes came to tell.
@@ -90,8 +105,12 @@ impl Scene<'_> {
         let was_parked_outside = few.iter().any(|it| is_outside(it) && wakes_at(it));
         let until_inside =
             &self.track[..self.track.partition_point(|it| it.time_ms <= inside.time_ms)];
-        let is_no_reflection = inside.point.distance_m(last.point) > THROWN_M
-            || is_outside(&last) && heads_for(until_inside, &last);
+        let has_jumped = (until_inside.len()..self.track.len())
+            .any(|next| !can_reach(&self.track[..next], &self.track[next]));
+        let is_seen_leaving = is_outside(&last)
+            && !has_jumped
+            && (heads_for(until_inside, &last) || is_under_way(few));
+        let is_no_reflection = inside.point.distance_m(last.point) > THROWN_M || is_seen_leaving;
         let has_driven_off =
             is_no_reflection && !is_jerk(&inside, &last) && can_reach(until_inside, &last);
         if was_parked_outside || has_driven_off {
@@ -101,7 +120,7 @@ impl Scene<'_> {
         let began_inside = approach.is_empty() && stood_at.is_none_or(|it| self.holds(zone, it));
         let has_stayed = began_inside || inside.time_ms - since[0].time_ms >= WILD_MS;
         // Two fixes inside outweigh one outside that it cannot have reached.
-        let is_last_wild = since[0] != inside && !can_reach(until_inside, &last);
+        let is_last_wild = since[0] != inside && (has_jumped || !can_reach(until_inside, &last));
         let has_arrived = (!is_outside(&last) || is_last_wild)
             && can_reach(approach, &since[0])
             && !is_thrown_off(approach, &since[0]);
@@ -131,11 +150,15 @@ impl Guard {
         if self.exits.is_secured() {
             return;
         }
-        let seen_from_ms = scene.track.first().map_or(Millis::MAX, |fix| fix.time_ms);
-        match &rest[..rest.partition_point(|fix| fix.time_ms < seen_from_ms)] {
-            [] => self.exits.see(scene),
-            unseen => self.exits.see(&Scene { track: &[unseen, scene.track].concat(), ..*scene }),
-        };
+        if rest.is_empty() {
+            self.exits.see(scene);
+            return;
+        }
+        // A guard that saw the last fixes has kept fewer than the rest has.
+        let mut track = [scene.track, rest].concat();
+        track.sort_by_key(|it| it.time_ms);
+        track.dedup_by_key(|it| it.time_ms);
+        self.exits.see(&Scene { track: &track, ..*scene });
     }
 }
 

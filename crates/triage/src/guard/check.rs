@@ -87,6 +87,7 @@ impl Guard {
         self.contact.hear(fix);
         let detour = corridor::follow(&mut self.detours, scene, true, &mut found.back_on_route);
         found.note(scene, Rule::Corridor, detour);
+        self.exits.settle(scene, self.trace.stand);
         let exit = self.exits.follow(scene, true, &mut found.back_in_zone);
         found.note(scene, Rule::Exit, exit);
         let is_first = !self.has_past && earlier.len() < 2;

@@ -7,12 +7,14 @@ use convoy_core::{Fix, Point};
 use serde::{Deserialize, Serialize};
 
 use super::accuracy::may_be_in;
+use super::asleep::SLEEP_MS;
 use super::rule::Finding::{self, Broken, Kept};
 use super::scene::Scene;
 use super::sides::{Returns, Sides};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stay {
+    /// It is no longer a secure one while the vehicle may be on its way out through a part that no plan names.
     pub zone: String,
     /// Where it last stood there, or else was first seen. If its plan gives way to another, a secure zone that holds this takes over.
     /// Release 0.6.0 stored none.
@@ -65,6 +67,21 @@ impl Exits {
         [self.own.follow(&own_scene), Some(Kept)]
     }
 
+    /// Lets go of a vehicle that has stayed for [`SLEEP_MS`] where its plans no longer secure it: it wakes there,
+    /// or has had that `stand` there. Silence alone shows nothing, for a thief may have jammed it on the way out.
+    pub fn settle(&mut self, scene: &Scene, stand: Option<Fix>) {
+        let Some(few @ [first, .., last]) = scene.last_few() else { return };
+        let is_long_ago = |fix: &Fix| last.time_ms - fix.time_ms >= SLEEP_MS;
+        let own = (&mut self.own, Scene { with_declared: false, ..*scene });
+        for (secured, scene) in self.with_declared.iter_mut().map(|it| (it, *scene)).chain([own]) {
+            secured.0.take_if(|stay| {
+                let is_there = |fix: &Fix| stay.is_in_lapsed_part(&scene, fix);
+                let mut arrivals = stand.iter().chain([first]);
+                arrivals.any(|it| is_long_ago(it) && is_there(it)) && few.iter().all(is_there)
+            });
+        }
+    }
+
     /// What a fix shows of the sides that were found broken in this slice.
     pub fn judge_again(&mut self, scene: &Scene) -> Option<Finding> {
         let findings = self.see(scene).into_iter().zip(self.alerts.0);
@@ -91,14 +108,37 @@ fn stands_elsewhere(scene: &Scene, place: Point) -> bool {
     !is_there(place) && later.iter().all(|it| is_there(it.point))
 }
 
+impl Stay {
+    /// Whether the plans no longer name its zone.
+    fn has_lapsed(&self, scene: &Scene) -> bool {
+        scene.secure_zones().all(|it| *it != self.zone)
+    }
+
+    /// Whether a fix is in a part of that zone which is no longer secure.
+    fn is_in_lapsed_part(&self, scene: &Scene, fix: &Fix) -> bool {
+        self.has_lapsed(scene)
+            && !scene.is_clear_of(&self.zone, fix.point)
+            && scene.secure_zones().all(|it| scene.is_clear_of(it, fix.point))
+    }
+}
+
 impl Secured {
+    /// Puts the secure zone that holds its place in the stead of one that has lapsed.
+    ///
+    /// That waits while the vehicle is elsewhere in the old zone. It may have been shunted, or be on its way out,
+    /// and only what it does next can tell: it leaves, or [`Exits::settle`] lets it go.
+    fn hand_over(&mut self, scene: &Scene) {
+        let Some(stay) = self.0.take_if(|it| it.has_lapsed(scene)) else { return };
+        let holds_place = |zone: &&String| stay.place.is_none_or(|it| scene.holds(zone, it));
+        let Some(heir) = scene.secure_zones().find(holds_place) else { return };
+        let few = scene.last_few().unwrap_or(scene.track);
+        let waits = few.iter().any(|it| stay.is_in_lapsed_part(scene, it));
+        self.0 = Some(if waits { stay } else { Stay { zone: heir.clone(), ..stay } });
+    }
+
     fn follow(&mut self, scene: &Scene) -> Option<Finding> {
-        let zones = || scene.plans().flat_map(|it| &it.secure_zones);
-        if let Some(Stay { place, .. }) = self.0.take_if(|stay| zones().all(|it| *it != stay.zone))
-        {
-            let heir = zones().find(|zone| place.is_none_or(|it| scene.holds(zone, it)));
-            self.0 = heir.map(|zone| Stay { zone: zone.clone(), place });
-        }
+        self.hand_over(scene);
+        let zones = || scene.secure_zones();
         let mut possible = zones().filter(|zone| !scene.has_left_unheard(zone));
         // It takes more to show that it is back, which ends an alert.
         let is_secured = self.0.is_some();
@@ -114,7 +154,10 @@ impl Secured {
             }
             return Some(Kept);
         }
-        let Some(Stay { zone, place }) = &self.0 else { return Some(Kept) };
+        let Some(stay @ Stay { zone, place }) = &self.0 else { return Some(Kept) };
+        if stay.has_lapsed(scene) {
+            return None;
+        }
         let is_out = |fix: &Fix| {
             zones().all(|it| scene.is_clear_of(it, fix.point) && !may_be_in(scene, it, fix, *place))
         };

@@ -72,6 +72,10 @@ impl<'a> Scene<'a> {
             .filter(move |it| self.with_declared || !it.is_declared)
     }
 
+    pub fn secure_zones(self) -> impl Iterator<Item = &'a String> {
+        self.plans().flat_map(|it| &it.secure_zones)
+    }
+
     pub fn is_guarded(&self) -> bool {
         self.orders.is_guarded_at(self.ruled_ms())
     }

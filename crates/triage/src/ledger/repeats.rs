@@ -183,11 +183,24 @@ impl Repeats {
         }
     }
 
+    /// Takes a copy that is known by its time, and keeps the earlier of the two times for its press. The later
+    /// could be alike the time that this copy's bridge gives the next press.
+    fn keep_earlier_time(&mut self, alarm: Alarms, fix: &Fix) {
+        let key = |time_ms| (time_ms, alarm, mark(fix));
+        let known_ms =
+            RelayTime(fix.time_ms).alike().find(|it| self.undated.contains_key(&key(*it)));
+        let later_ms = known_ms.filter(|it| *it > fix.time_ms);
+        if let Some(received_ms) = later_ms.and_then(|it| self.undated.remove(&key(it))) {
+            self.undated.insert(key(fix.time_ms), received_ms);
+        }
+    }
+
     /// Whether a press is to be told. It notes the press.
     fn counts(&mut self, settings: &Settings, sent: &Sent) -> bool {
         let Sent { alarm, fix, received_ms } = *sent;
         let key = |place| (fix.time_ms, alarm, place);
         if self.was_relayed(alarm, &fix) {
+            self.keep_earlier_time(alarm, &fix);
             return false;
         }
         if fix.alarms.dating() == Dating::Arrival {

@@ -156,6 +156,28 @@ fn a_press_counts_though_one_bridge_gives_it_the_time_that_the_other_gave_the_la
     assert_eq!(count([first, second].concat()), 2);
 }
 
+/// N960. The bridges agree on no ID, and the fast one may be slow to pass its copies on, or die.
+#[test]
+fn one_bridges_press_hides_no_second_one_of_another_bridge() {
+    let copy = |bridge: i64, press: i64| {
+        let time_ms = fix_at(100 + 4 * press + 2 * bridge).time_ms;
+        let fix = Fix::unplaced(Some(time_ms), Alarms::SOS.dated_by(Dating::Bridge));
+        sent(fix, 10 * bridge + press)
+    };
+    for of_fast in 1..=3 {
+        // Each bit says which bridge's next copy comes.
+        for order in (0..1_u8 << (3 + of_fast)).filter(|it| it.count_ones() == of_fast) {
+            let mut sent_by = [0, 0];
+            let copies = (0..3 + of_fast).map(|turn| {
+                let bridge = (order >> turn) % 2;
+                sent_by[usize::from(bridge)] += 1;
+                (108 + i64::from(turn), copy(bridge.into(), sent_by[usize::from(bridge)] - 1))
+            });
+            assert_eq!(count(copies), 3, "{order:06b}");
+        }
+    }
+}
+
 #[test]
 fn a_press_of_a_clock_that_is_ahead_is_raised_once_at_its_own_place() {
     let sos = Fix { time_ms: fix_at(7_300).time_ms, ..placed(100, "sos") };

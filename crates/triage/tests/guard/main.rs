@@ -126,6 +126,68 @@ fn a_part_of_the_yard_takes_over_only_if_the_truck_last_stood_there() {
     }
 }
 
+/// A story in a yard of two halves, whose plan comes to name only one.
+fn narrowed(truck: Way, changed_s: i64, half: &str) -> Story {
+    let zones = [
+        ("yard", [-300, -200, 300, 200]),
+        ("west", [-300, -200, 0, 200]),
+        ("east", [0, -200, 300, 200]),
+    ];
+    let securing = |name: &str| planned(&zones, |it| it.secure_zones = vec![name.into()]);
+    Story::new(1_200, truck, securing("yard")).then(changed_s, securing(half))
+}
+
+/// N911.
+#[test]
+fn a_part_of_the_yard_does_not_take_over_a_truck_that_sleeps_in_another() {
+    let shunted = [(100, -100, 0), (170, 250, 0), (900, 250, 0)];
+    let leaving = || way(&[&shunted[..], &[(1_900, 20_000, 0)]].concat());
+    for (changed_s, woke_s) in [(240, 700), (600, 700), (240, 865)] {
+        narrowed(off(172, woke_s, way(&shunted)), changed_s, "west").gives("");
+        narrowed(off(172, woke_s, leaving()), changed_s, "west").gives("");
+        narrowed(off(172, woke_s, way(&shunted)), changed_s, "east").gives("");
+        narrowed(off(172, woke_s, leaving()), changed_s, "east").gives("exit");
+    }
+}
+
+/// One is shunted, sleeps, and leaves under its new plan. The other is jammed as it is driven out under its old one.
+#[test]
+fn a_part_of_the_yard_takes_over_a_truck_that_vanishes_on_the_move_and_wakes_outside() {
+    let truck = |mark| {
+        let marks = [(100, -200, 0), (150, 200, 0), mark, (900, 5_000, 0)];
+        narrowed(off(150, 900, way(&marks)), 240, "west")
+    };
+    let [shunted, stolen] = [(600, 200, 0), (750, 5_000, 0)].map(truck);
+    for second in (0..1_260).map(f64::from) {
+        assert_eq!(shunted.ways[0](second), stolen.ways[0](second));
+    }
+    stolen.gives("exit");
+}
+
+/// N911.
+#[test]
+fn a_part_of_the_yard_does_not_take_over_a_truck_that_drives_about_in_another() {
+    let corners = [(60, -100), (260, -100), (260, 100), (60, 100)].into_iter().cycle();
+    let laps = (0..16).zip(corners).map(|(leg, (east, north))| (140 + 40 * leg, east, north));
+    let marks = Vec::from_iter([(100, -100, 0)].into_iter().chain(laps));
+    let leaving = [&marks[..], &[(1_000, 60, 100), (2_000, 20_000, 100)]].concat();
+    for changed_s in [220, 400] {
+        narrowed(way(&marks), changed_s, "west").gives("");
+        narrowed(way(&leaving), changed_s, "west").gives("");
+    }
+}
+
+/// Until it is out of the yard, its fixes are those of a truck that is shunted.
+#[test]
+fn a_part_of_the_yard_takes_over_a_truck_that_is_on_its_way_out_through_another() {
+    let stolen = || way(&[(100, -200, 0), (175, 400, 0), (1_175, 20_000, 0)]);
+    for changed_s in [90, 120, 135, 150, 165, 180, 230, 400] {
+        narrowed(stolen(), changed_s, "west").gives("exit");
+    }
+    let held_up = way(&[(100, -200, 0), (160, 280, 0), (220, 280, 0), (1_220, 20_000, 0)]);
+    narrowed(held_up, 150, "west").gives("exit");
+}
+
 #[test]
 fn a_truck_that_gets_its_plan_while_it_sleeps_may_not_leave() {
     for (before, planned_s) in [Orders::default(), watched()]

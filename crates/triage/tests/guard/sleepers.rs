@@ -274,3 +274,45 @@ fn a_truck_that_has_just_parked_is_in_its_yard_though_its_last_fix_is_thrown_out
     };
     assert_eq!([3, 4, 5, 6].map(|it| exits_on_ways(it, arriving)), [100; 4]);
 }
+
+/// N855. Ten seconds before its last fix it had hardly moved.
+#[test]
+fn a_truck_that_pulls_away_and_falls_silent_just_outside_seldom_raises_exit() {
+    let pulling = |random: &mut StdRng| {
+        let (parked_m, pulled_s): (f64, f64) =
+            (random.random_range(150.0..180.0), random.random_range(15.0..17.0));
+        move |s: f64| [parked_m + (pulled_s - s).max(0.0).powi(2) / 2.0, 0.0]
+    };
+    // A few have no fix that is a fix's error away from both ends of their last 10 s.
+    let raised = [1, 2, 5].map(|it| exits_on_ways(it, pulling));
+    assert!(raised.iter().sum::<usize>() <= 6, "{raised:?}");
+}
+
+/// N855. It was on the road 40 s before its last fix.
+#[test]
+fn a_truck_that_has_just_parked_is_in_its_yard_though_a_reflection_throws_some_fixes_out() {
+    for thrown_s in [0.0..=2.0, 0.0..=5.0, 0.0..=7.0, 10.0..=10.0] {
+        let arriving = |random: &mut StdRng| {
+            let (parked_s, thrown_s) = (random.random_range(15.0..25.0), thrown_s.clone());
+            let thrown_m = [random.random_range(320.0..420.0), random.random_range(-99.0..99.0)];
+            move |s: f64| {
+                let true_m = [170.0 + 6.0 * (s - parked_s).max(0.0), 0.0];
+                if thrown_s.contains(&s) { thrown_m } else { true_m }
+            }
+        };
+        assert_eq!([1, 2, 5].map(|it| exits_on_ways(it, arriving)), [100; 3], "{thrown_s:?}");
+    }
+}
+
+/// The fixes of 12 and 10 s before its last point away from the yard.
+#[test]
+fn noise_gives_no_course_to_a_truck_that_rolls_in() {
+    let rolling = |_: &mut StdRng| {
+        |s: f64| match s {
+            ..=8.0 => [168.0 + 2.0 * s, 20.0],
+            ..=10.0 => [242.0, 0.0],
+            _ => [222.0, 8.0 * s - 62.0],
+        }
+    };
+    assert_eq!(exits_on_ways(2, rolling), 100);
+}

@@ -11,6 +11,7 @@ mod planted;
 mod report;
 mod storm;
 mod surge;
+mod unordered;
 mod usage;
 
 use std::ops::Range;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use convoy_client::{Client, Clock, ConnectArgs, SendOptions, Sender};
+use convoy_client::{Client, Clock, ConnectArgs, Receipt, SendOptions, SendTally, Sender};
 use convoy_core::{Millis, Settings};
 use convoy_traffic::{Live, Outage, TrafficOptions, World};
 use futures::FutureExt;
@@ -34,6 +35,7 @@ use self::planted::Check;
 use self::report::Report;
 use self::storm::Storm;
 use self::surge::{Surge, SurgeArgs};
+use self::unordered::Unordered;
 use super::send::with_progress;
 use crate::local_cluster::Layout;
 use crate::process::{StopSignals, raise_open_file_limit};
@@ -69,6 +71,11 @@ pub struct Args {
     /// POST over at least this many connections, as with --batch 1 for single trackers
     #[arg(long, default_value_t = 1)]
     connections: u16,
+    /// POST each batch as it arises, as other programs do, and give a fix up after so many tries
+    // It is off because `send` and `sim` put a backlog in order. Turn it on to see what the cluster
+    // does without that help, or to go on offering more than it takes. See journal/beyond-capacity.md.
+    #[arg(long, value_name = "TRIES", value_parser = clap::value_parser!(u32).range(1..))]
+    unordered: Option<u32>,
     /// Measure the cluster at --url. Without it, a local one is started
     #[command(flatten)]
     connect: ConnectArgs,
@@ -95,6 +102,30 @@ struct Run {
     settings: Settings,
     /// The measured time, on the cluster's clock.
     window_ms: Range<Millis>,
+}
+
+enum AnySender {
+    Ordering(Sender),
+    Unordered(Arc<Unordered>),
+}
+
+impl AnySender {
+    fn tally(&self) -> SendTally {
+        match self {
+            Self::Ordering(sender) => sender.tally(),
+            Self::Unordered(sender) => sender.tally(),
+        }
+    }
+
+    /// Says whether it sent all the traffic, and was not interrupted.
+    async fn drive(&self, live: Live) -> Result<bool> {
+        match self {
+            Self::Ordering(sender) => {
+                with_progress(sender, async { Ok(live.drive(sender).await?) }).await
+            }
+            Self::Unordered(sender) => sender.drive(live).await.map(|()| true),
+        }
+    }
 }
 
 #[tokio::main]
@@ -163,13 +194,17 @@ async fn measure(
         (args.surges.outage.outage(run.window_ms.start)?, args.surges.storm_ms(&run.window_ms));
     let surge_ms = outage.as_ref().map(Outage::backlog_ms).or(storm_ms.clone());
     let options = SendOptions { post: args.send.post || args.connections > 1, ..args.send };
-    let (sender, acks) = observed_sender(&run, spread, options, surge_ms);
+    let (observe, acks) = observer(&run, surge_ms);
+    let sender = match args.unordered {
+        Some(tries) => AnySender::Unordered(Unordered::new(spread, options, tries, observe)),
+        None => AnySender::Ordering(Sender::observed(spread, options, observe)),
+    };
     let live = live.with_outage(outage);
     // Of several parts, one watches the cluster, and the others only send.
     let watches = world.part().index == 0;
     let check = || Check::new(world.scenes(span_ms.clone()), settings);
     let feed = watches.then(|| Feed::follow(&run, status.published, args.followers, check()));
-    let load = with_progress(&sender, async { Ok(live.drive(&sender).await?) });
+    let load = sender.drive(live);
     let warm_up = async {
         sleep_until(clock.instant_of(run.window_ms.start)).await;
         Ok(sender.tally())
@@ -215,22 +250,17 @@ fn schedule(args: &Args, world: &World, clock: Clock) -> Result<Live> {
     Ok(live)
 }
 
-/// A sender, and its acknowledgements: those of the measured time, and then those of any surge.
-fn observed_sender(
-    run: &Run,
-    client: Client,
-    options: SendOptions,
-    surge_ms: Option<Range<Millis>>,
-) -> (Sender, Arc<[Acks]>) {
+/// What notes a sender's answers, and where: for the measured time, and then for any surge.
+fn observer(run: &Run, surge_ms: Option<Range<Millis>>) -> (impl Fn(Receipt) + use<>, Arc<[Acks]>) {
     let windows_ms = std::iter::once(run.window_ms.clone()).chain(surge_ms);
     let acks: Arc<[Acks]> = windows_ms.map(|window_ms| Acks::new(run, window_ms)).collect();
     let (run, observers) = (run.clone(), acks.clone());
-    let observe = move |answer| {
+    let observe = move |answer: Receipt| {
         for receipt in acks::Receipt::all_of(&answer, run.clock) {
             observers.iter().for_each(|acks| acks.record(&run, &receipt));
         }
     };
-    (Sender::observed(client, options, observe), acks)
+    (observe, acks)
 }
 
 /// Runs in a process of its own, since the reference takes much memory.

@@ -99,12 +99,12 @@ impl Receipts {
             let (bucket, place) = (slot as usize / BUCKET_SLOTS, slot as usize % BUCKET_SLOTS);
             if open.replace(bucket) != Some(bucket) {
                 let runs = self.buckets.get_mut(bucket).map(std::mem::take);
-                sorted.fill(&runs.unwrap_or_default(), &self.stamps);
+                sorted.fill(&runs.unwrap_or_default());
             }
             if let Some(next) = tracks.pages().get(slot as usize / PAGE_SLOTS + 1) {
                 next.prefetch_share(slot as usize % PAGE_SLOTS);
             }
-            visit(slot, sorted.rows(place, tracks.fixes(slot, rule), &mut rows));
+            visit(slot, sorted.rows(place, tracks.fixes(slot, rule), &self.stamps, &mut rows));
         }
     }
 }
@@ -125,6 +125,12 @@ impl Unfiled {
     /// How many they are. For some vehicles' only, that is an estimate.
     pub fn count(&self) -> usize {
         self.count
+    }
+
+    /// Those that have alarms, with their vehicles and `received` times.
+    pub fn alarms(&self) -> impl Iterator<Item = (&[u8], Fix, Millis)> {
+        let alarmed = self.receipts.whole.iter().filter(|(_, (fix, _))| !fix.alarms.is_empty());
+        alarmed.map(|(vehicle, (fix, at_ms))| (vehicle.as_bytes(), *fix, *at_ms))
     }
 
     /// Visits each fix once, in runs of one vehicle's. Nearly every vehicle has one run, in time order.

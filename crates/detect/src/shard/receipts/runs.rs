@@ -10,7 +10,7 @@ use bytes::Buf;
 use convoy_core::{Fix, Millis};
 
 use super::Row;
-use crate::blocks::{BLOCK_LEN, Column, get_block, put_block, skip_block};
+use crate::blocks::{BLOCK_LEN, Column, get_block, put_block};
 use crate::shard::allocated;
 use crate::shard::fixes::Fixes;
 use crate::shard::tracks::BUCKET_SLOTS;
@@ -126,109 +126,102 @@ impl RunWriter<'_> {
     }
 }
 
-/// A receipt without its slot.
-#[derive(Clone, Copy, Default)]
-struct Receipt {
-    received_ms: Millis,
-    delay_ms: i32,
-    /// Its index in [`Sorted::details`], or beyond those if it has none.
-    details: u32,
-}
-
-impl Receipt {
-    #[inline(always)]
-    fn time_ms(&self) -> Millis {
-        self.received_ms - Millis::from(self.delay_ms)
-    }
-}
-
-/// One bucket's receipts, by place.
+/// One bucket's receipts, by column and in the order of its runs, and their indexes by place.
+///
+/// Only the indexes are sorted. Whole receipts would be scattered over more than a core's cache holds.
 #[derive(Default)]
 pub struct Sorted {
-    /// Where each place's receipts start, and the last's end.
+    places: Vec<i32>,
+    numbers: Vec<i32>,
+    delays_ms: Vec<i32>,
+    /// They are empty if no receipt has any.
+    details: [Vec<i32>; 3],
+    indexes: Vec<u32>,
+    /// Where each place's indexes start, and the last's end.
     bounds: Vec<u32>,
-    receipts: Vec<Receipt>,
-    details: Vec<[i32; 3]>,
-}
-
-/// Visits each block of some runs with its places, the bytes from its next column on, and whether it has details.
-#[inline(always)]
-fn each_block(runs: &[Run], mut visit: impl FnMut(&[i32], &mut &[u8], bool)) {
-    let mut places = [0; BLOCK_LEN];
-    for run in runs {
-        let (mut bytes, mut place) = (&run.blocks[..], 0);
-        for first in (0..run.len).step_by(BLOCK_LEN) {
-            let places = &mut places[..BLOCK_LEN.min(run.len - first)];
-            let has_details = bytes.get_u8() != 0;
-            get_block(&mut bytes, places);
-            for step in &mut *places {
-                place += *step;
-                *step = place;
-            }
-            visit(places, &mut bytes, has_details);
-        }
-    }
 }
 
 impl Sorted {
     /// A counting sort.
-    pub fn fill(&mut self, runs: &[Run], stamps: &Stamps) {
-        let Self { bounds, receipts, details } = self;
+    pub fn fill(&mut self, runs: &[Run]) {
+        self.unpack(runs);
+        let Self { places, indexes, bounds, .. } = self;
         bounds.clear();
         bounds.resize(BUCKET_SLOTS + 1, 0);
         let ends: &mut [u32; BUCKET_SLOTS] = bounds.last_chunk_mut().expect("it is so long");
-        each_block(runs, |places, rest, has_details| {
-            places.iter().for_each(|&place| ends[place as usize % BUCKET_SLOTS] += 1);
-            (0..if has_details { 5 } else { 2 }).for_each(|_| skip_block(rest, places.len()));
-        });
+        places.iter().for_each(|&place| ends[place as usize % BUCKET_SLOTS] += 1);
         let mut total = 0;
         ends.iter_mut().for_each(|count| total += std::mem::replace(count, total));
-        receipts.resize(receipts.len().max(total as usize), Receipt::default());
-        details.clear();
-        let mut columns = [[0; BLOCK_LEN]; 5];
-        each_block(runs, |places, rest, has_details| {
-            for column in &mut columns[..if has_details { 5 } else { 2 }] {
-                get_block(rest, &mut column[..places.len()]);
+        indexes.resize(places.len(), 0);
+        let indexes = &mut indexes[..];
+        for (&place, index) in places.iter().zip(0..) {
+            let end = &mut ends[place as usize % BUCKET_SLOTS];
+            indexes[std::mem::replace(end, *end + 1) as usize] = index;
+        }
+    }
+
+    fn unpack(&mut self, runs: &[Run]) {
+        let Self { places, numbers, delays_ms, details, .. } = self;
+        let (total, mut unpacked) = (runs.iter().map(Run::len).sum(), 0);
+        for column in [&mut *places, numbers, delays_ms] {
+            column.resize(total, 0);
+        }
+        details.iter_mut().for_each(Vec::clear);
+        for run in runs {
+            let (mut bytes, mut place, end) = (&run.blocks[..], 0, unpacked + run.len);
+            while unpacked < end {
+                let block = unpacked..end.min(unpacked + BLOCK_LEN);
+                let has_details = bytes.get_u8() != 0;
+                for column in [&mut *places, numbers, delays_ms] {
+                    get_block(&mut bytes, &mut column[block.clone()]);
+                }
+                for step in &mut places[block.clone()] {
+                    place += *step;
+                    *step = place;
+                }
+                for column in details.iter_mut().filter(|_| has_details) {
+                    column.resize(total, 0);
+                    get_block(&mut bytes, &mut column[block.clone()]);
+                }
+                unpacked = block.end;
             }
-            let [numbers, delays_ms, speeds, headings, accuracies_m] = &columns;
-            let first =
-                if has_details { details.len() as u32 } else { u32::MAX - BLOCK_LEN as u32 };
-            if has_details {
-                details.extend(
-                    (0..places.len()).map(|at| [speeds[at], headings[at], accuracies_m[at]]),
-                );
-            }
-            let rows = places.iter().zip(numbers).zip(delays_ms).zip(first..);
-            for (((&place, &number), &delay_ms), details) in rows {
-                let end = &mut ends[place as usize % BUCKET_SLOTS];
-                let received_ms = stamps.times_ms[number as usize];
-                receipts[*end as usize] = Receipt { received_ms, delay_ms, details };
-                *end += 1;
-            }
-        });
+        }
     }
 
     /// The fixes of a track that a place's receipts stand for, in time order. They are written in `room`.
     #[inline(always)]
-    pub fn rows<'a>(&mut self, place: usize, track: Fixes, room: &'a mut Vec<Row>) -> &'a [Row] {
-        let own = &mut self.receipts[self.bounds[place] as usize..self.bounds[place + 1] as usize];
+    pub fn rows<'a>(
+        &mut self,
+        place: usize,
+        track: Fixes,
+        stamps: &Stamps,
+        room: &'a mut Vec<Row>,
+    ) -> &'a [Row] {
+        let own = &mut self.indexes[self.bounds[place] as usize..self.bounds[place + 1] as usize];
         if room.len() < own.len() {
             room.resize(own.len(), (Fix::new(0, Default::default()), 0));
         }
         let rows = &mut room[..own.len()];
+        let (numbers, stamps_ms) = (&self.numbers[..], &stamps.times_ms[..]);
+        let delays_ms = &self.delays_ms[..numbers.len()];
+        let times_of = move |index: u32| {
+            let received_ms = stamps_ms[numbers[index as usize] as usize];
+            (received_ms - Millis::from(delays_ms[index as usize]), received_ms)
+        };
         // They are nearly always the track's last fixes, and came in order.
         let mut are_last = own.len() <= track.len();
-        for ((row, receipt), fix) in rows.iter_mut().zip(&*own).rev().zip(track.latest_first()) {
-            are_last &= fix.time_ms == receipt.time_ms();
-            *row = (fix, receipt.received_ms);
+        for ((row, &index), fix) in rows.iter_mut().zip(&*own).rev().zip(track.latest_first()) {
+            let (time_ms, received_ms) = times_of(index);
+            are_last &= fix.time_ms == time_ms;
+            *row = (fix, received_ms);
         }
         if !are_last {
-            seek(own, track, rows);
+            seek(own, times_of, track, rows);
         }
-        if !self.details.is_empty() {
-            for ((fix, _), receipt) in rows.iter_mut().zip(&*own) {
-                let details = self.details.get(receipt.details as usize);
-                let [speed, heading, accuracy_m] = details.copied().unwrap_or_default();
+        if !self.details[0].is_empty() {
+            for ((fix, _), &index) in rows.iter_mut().zip(&*own) {
+                let [speed, heading, accuracy_m] =
+                    self.details.each_ref().map(|column| column[index as usize]);
                 let value = |code: i32| (code > 0).then(|| (code - 1) as u16);
                 (fix.speed_cms, fix.heading_cdeg) = (value(speed), value(heading));
                 fix.state_accuracy(100 * i64::from(accuracy_m));
@@ -238,13 +231,19 @@ impl Sorted {
     }
 }
 
-/// Sorts some receipts, and finds each one's fix.
+/// Sorts some receipts by time, and finds each one's fix. `times_of` gives its time and its `received` time.
 #[inline(never)]
-fn seek(receipts: &mut [Receipt], track: Fixes, rows: &mut [Row]) {
-    receipts.sort_unstable_by_key(Receipt::time_ms);
+fn seek(
+    indexes: &mut [u32],
+    times_of: impl Fn(u32) -> (Millis, Millis),
+    track: Fixes,
+    rows: &mut [Row],
+) {
+    indexes.sort_unstable_by_key(|&index| times_of(index).0);
     let mut stored = track.latest_first();
-    for (row, receipt) in rows.iter_mut().zip(&*receipts).rev() {
-        let fix = stored.find(|fix| fix.time_ms == receipt.time_ms());
-        *row = (fix.expect("a receipt's fix is stored"), receipt.received_ms);
+    for (row, &index) in rows.iter_mut().zip(&*indexes).rev() {
+        let (time_ms, received_ms) = times_of(index);
+        let fix = stored.find(|fix| fix.time_ms == time_ms);
+        *row = (fix.expect("a receipt's fix is stored"), received_ms);
     }
 }

@@ -15,7 +15,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use convoy_core::{Fix, FixBatch, HashRange, Millis, Settings, Slice, Vehicle, rest, vehicle_hash};
@@ -30,23 +30,32 @@ use crate::codec::{decode_stored, encode};
 
 const VERSION: u8 = 1;
 
-/// How much memory a copy's table takes, and may take. Copies need not agree on either.
+/// How much memory a copy's table may take. Copies need not agree on it.
 pub struct Room {
-    pub bytes: AtomicUsize,
     pub bytes_max: AtomicUsize,
+    /// Whether the shard refuses new vehicles.
+    pub is_shard_full: AtomicBool,
 }
 
 impl Default for Room {
     fn default() -> Self {
-        Self { bytes: 0.into(), bytes_max: usize::MAX.into() }
+        Self { bytes_max: usize::MAX.into(), is_shard_full: false.into() }
     }
+}
+
+/// The rows of a [`FixBatch`] that is kept apart.
+struct LateBatch {
+    rows: Bytes,
+    received_ms: Millis,
+    /// Whether those of vehicles without a row in the table are left out.
+    are_strangers: bool,
 }
 
 pub struct Sleepers {
     settings: Settings,
     table: Deferred<Table>,
-    /// The batches of late fixes since the last seal, each with when it was received.
-    late: Vec<(Bytes, Millis)>,
+    /// The late fixes since the last seal.
+    late: Vec<LateBatch>,
     /// The last checkpoint's next slice, if the next checkpoint can build on that one.
     saved_before: Option<Slice>,
     /// After the upgrade from a release without this table, the fixes before this are yet to be recalled.
@@ -168,7 +177,23 @@ impl Sleepers {
 
     /// Takes the rows of a [`FixBatch`] that is kept apart.
     pub fn hear_late(&mut self, rows: Bytes, received_ms: Millis) {
-        self.late.push((rows, received_ms));
+        self.late.push(LateBatch { rows, received_ms, are_strangers: false });
+    }
+
+    /// The same for a full shard, to which all fixes of the vehicles that it refuses come back as late
+    /// ones. They get no new rows. A late position only keeps a vehicle from being secured, and one
+    /// that has neither recent fixes nor a rest cannot be.
+    pub fn hear_late_when_full(&mut self, shard: &Shard, batch: &FixBatch, received_ms: Millis) {
+        let mut parts = [FixBatch::default(), FixBatch::default()];
+        for ((vehicle, fix), is_held) in batch.iter().zip(shard.holds_each(batch)) {
+            // Another shard may hold one whose range has moved.
+            let is_stranger = !is_held && shard.ranges().has(vehicle);
+            parts[usize::from(is_stranger)].push_any(vehicle, &fix).expect("it was in a batch");
+        }
+        for (part, are_strangers) in parts.iter().zip([false, true]) {
+            let rows = Bytes::copy_from_slice(part.as_bytes());
+            self.late.push(LateBatch { rows, received_ms, are_strangers });
+        }
     }
 
     /// Enters the late positions so far. It must follow each seal.
@@ -178,9 +203,11 @@ impl Sleepers {
             return;
         }
         self.table.defer(move |table| {
-            for (rows, received_ms) in batches {
+            for LateBatch { rows, received_ms, are_strangers } in batches {
                 for (vehicle, fix) in latest_positions(&settings, &rows, received_ms) {
-                    table.hear_late(vehicle, fix, received_ms, next);
+                    if !are_strangers || table.has_row(vehicle) {
+                        table.hear_late(vehicle, fix, received_ms, next);
+                    }
                 }
             }
         });
@@ -245,7 +272,6 @@ impl Sleepers {
                     "a shard lacks the memory to keep where all its vehicles fell silent"
                 );
             }
-            room.bytes.store(table.bytes(), Relaxed);
         });
         let since = self.saved_before.replace(next).filter(|_| !is_whole).unwrap_or(Slice::MIN);
         let table = self.table.clone();

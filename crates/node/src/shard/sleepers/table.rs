@@ -75,6 +75,10 @@ impl Table {
         table
     }
 
+    pub fn has_row(&self, vehicle: &[u8]) -> bool {
+        !self.rows.get(vehicle).is_empty()
+    }
+
     pub fn has_rest(&self, vehicle: &str) -> bool {
         !self.row(vehicle).rests.is_empty()
     }

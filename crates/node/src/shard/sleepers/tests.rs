@@ -147,7 +147,7 @@ fn a_rest_lasts_four_days_unless_retention_is_shorter() {
     assert_eq!([bench.rest("early").len(), bench.rest("late").len()], [0, 2]);
     bench.advance(bench.shard.next() + 400);
     bench.restart(Millis::MIN);
-    assert_eq!(bench.room.bytes.load(Relaxed), 0);
+    assert_eq!(bench.sleepers.table.bytes(), 0);
 }
 
 #[test]
@@ -180,9 +180,27 @@ fn a_full_table_forgets_the_awake_first_and_then_the_longest_asleep() {
         bench.sleepers.saved_before = None;
         bench.restart(Millis::MIN);
         kept.push(["first", "second", "awake"].map(|it| bench.sleepers.table.has_rest(it)));
-        bench.room.bytes_max.store(bench.room.bytes.load(Relaxed) - 1, Relaxed);
+        bench.room.bytes_max.store(bench.sleepers.table.bytes() - 1, Relaxed);
     }
     assert_eq!(kept, [[true; 3], [true, true, false], [false, true, false]]);
+}
+
+/// N25.
+#[test]
+fn a_full_shard_notes_late_positions_only_of_the_vehicles_that_it_knows() {
+    let mut bench = Bench::new(Settings::default());
+    bench.park(&["asleep"]);
+    (0..20).for_each(|_| bench.advance(bench.shard.next() + 1));
+    let (next, mut batch) = (bench.shard.next(), FixBatch::default());
+    let now_ms = bench.settings.start_of(next);
+    bench.send("held", fix(now_ms));
+    let vehicles = ["asleep", "held", "refused"];
+    vehicles.iter().for_each(|it| batch.push(it.as_bytes(), &fix(now_ms - 100_000)).unwrap());
+    assert_eq!(bench.shard.holds_each(&batch), [false, true, false]);
+    bench.sleepers.hear_late_when_full(&bench.shard, &batch, bench.settings.close_of(next) - 1);
+    bench.advance(next + 1);
+    let has_late = |vehicle| bench.sleepers.table.look_up(vehicle, next + 1).1.is_some();
+    assert_eq!(vehicles.map(has_late), [true, true, false]);
 }
 
 #[test]
@@ -191,7 +209,7 @@ fn most_checkpoints_have_only_the_rows_that_have_changed() {
     let fleet = Vec::from_iter((0..1_000).map(|it| format!("truck-{it}")));
     bench.park(&Vec::from_iter(fleet.iter().map(|it| &it[..])));
     bench.restart(Millis::MIN);
-    assert!(bench.room.bytes.load(Relaxed) < 60 * fleet.len());
+    assert!(bench.sleepers.table.bytes() < 60 * fleet.len());
     bench.park(&["another"]);
     bench.restart(Millis::MIN);
     assert!(bench.parts[0].len() < 50 * fleet.len() && bench.parts[1].len() < 60);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use convoy_core::{Fix, FixBatch, Point};
 use convoy_detect::shard_of;
 use convoy_history::{JournalEntry, Revocation};
+use convoy_node::RemoteStore;
 use convoy_replica::sim::DiskImage;
 use convoy_service::{Order, Service};
 use futures::TryStreamExt;
@@ -194,6 +195,76 @@ fn an_erasure_reaches_the_store_although_the_coordinator_has_a_typo_in_its_own()
         sleep(seconds(10.0)).await;
         let stored: Vec<_> = store.list(None).try_collect().await.unwrap();
         assert!(stored.iter().any(|it| it.location.as_ref().contains(".erased.")));
+    });
+}
+
+/// The coordinator's store is an empty place, or one that never answers. With seed 2, the right one is
+/// silent when the orders are given. Otherwise all disks are lost as soon as those are answered.
+#[test]
+fn a_restore_from_the_store_alone_obeys_the_orders_of_a_coordinator_with_a_mistyped_store() {
+    run_all(0..3, async |seed| {
+        let (cluster, store, first) = backed_up().await;
+        let (coordinator, other) = (cluster.coordinator().unwrap(), super::empty_store());
+        set_silent(&other, seed == 1);
+        cluster.crash(coordinator);
+        let mistyped = RemoteStore { objects: other, ..super::wrong_remote() };
+        *cluster.servers[coordinator].other_store.lock() = Some(mistyped);
+        cluster.start(coordinator).await;
+        sleep(seconds(60.0)).await;
+        let logs = cluster.node(0).unwrap().status().await.unwrap().replicas;
+        assert_eq!(cluster.coordinator(), Some(coordinator));
+        let is_led_there =
+            |id: &String| logs[1 + shard_of(id.as_bytes(), SHARDS)].leader == logs[0].leader;
+        let vehicle = (0..100).map(|it| format!("v{it}")).find(is_led_there).unwrap();
+
+        set_silent(&store, seed == 2);
+        order(&cluster, Order::Erase { vehicle }).await;
+        erase(&cluster).await;
+        revoke(&*cluster.node(0).unwrap(), 1).await;
+        if seed == 2 {
+            set_silent(&store, false);
+            sleep(seconds(70.0)).await;
+        }
+        (0..3).for_each(|server| cluster.crash(server));
+        let stored: Vec<_> = store.list(None).try_collect().await.unwrap();
+        let count = |kind| stored.iter().filter(|it| it.location.as_ref().contains(kind)).count();
+        assert_eq!([".erased.", ".revoked."].map(count), [2, 1]);
+        *cluster.servers[coordinator].other_store.lock() = None;
+        restore(&cluster, &first, Machines::New).await;
+        assert_eq!((has_private(&cluster).await, tokens_of(&cluster).await), (false, vec![2]));
+    });
+}
+
+/// N981 and N982. Each order keeps the right store busy while the earlier ones wait for the other.
+#[test]
+fn a_followers_mistyped_store_that_hangs_holds_up_no_series_of_orders_and_no_backup() {
+    run_all(0..1, async |_| {
+        let (cluster, _store, _) = backed_up().await;
+        let (follower, other) = ((cluster.coordinator().unwrap() + 1) % 3, super::empty_store());
+        set_silent(&other, true);
+        cluster.crash(follower);
+        // The coordinator asks a node for its store when it has seen that node down.
+        sleep(seconds(20.0)).await;
+        let mistyped = RemoteStore { objects: other, ..super::wrong_remote() };
+        *cluster.servers[follower].other_store.lock() = Some(mistyped);
+        cluster.start(follower).await;
+        sleep(seconds(150.0)).await;
+        let coordinator = cluster.coordinator().unwrap();
+        assert_ne!(coordinator, follower);
+
+        let erase_in_turn = async |turn: u32| {
+            sleep(seconds(0.5) * turn).await;
+            let began = tokio::time::Instant::now();
+            order(&cluster, Order::Erase { vehicle: format!("v{turn}") }).await;
+            began.elapsed()
+        };
+        let waits = futures::future::join_all((0..20).map(erase_in_turn)).await;
+        assert!(waits.iter().all(|it| *it < seconds(4.0)), "{waits:?}");
+
+        // A backup is refused for any other problem.
+        let health = cluster.node(coordinator).unwrap().health();
+        let names_it = |it: &String| it.contains("another history_store");
+        assert!(health.warnings.iter().any(names_it), "{health:?}");
     });
 }
 

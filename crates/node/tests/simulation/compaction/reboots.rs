@@ -1,12 +1,12 @@
 //! What is copied when a node is away for a while.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use convoy_service::{ClusterStatus, Order, Service};
 use tokio::time::sleep;
 
-use super::{Row, export, found, sum};
+use super::{Row, export, found, sum, vehicles_in};
 use crate::cluster::Cluster;
 use crate::runner::run_all;
 use crate::{promises, seconds};
@@ -114,6 +114,60 @@ fn history_follows_after_ten_minutes_and_a_node_that_returns_later_keeps_its_fil
         absence.until_copied(45.0).await;
         sleep(seconds(30.0)).await;
         absence.end().await;
+    });
+}
+
+/// The files of history on a server that have fixes, each with their vehicles.
+fn fixes_on(cluster: &Cluster, server: usize) -> BTreeMap<String, BTreeSet<Vec<u8>>> {
+    let disk = &cluster.servers[server].disk;
+    let files = disk.files().into_iter().filter(|(path, _)| path.starts_with("data/history/"));
+    let read = |(path, length): (String, usize)| {
+        let vehicles = vehicles_in(&disk.mount().open(&path).unwrap().read_at(0, length).unwrap());
+        (!vehicles.is_empty()).then_some((path, vehicles))
+    };
+    files.filter_map(read).collect()
+}
+
+/// The wait for a second node keeps moves open, so that some logs do not come back. Seed 0 erases
+/// before the return, and seed 1 after it.
+#[test]
+fn a_late_returner_deletes_the_files_that_an_erasure_has_rewritten_and_keeps_the_others() {
+    run_all(0..2, async |seed| {
+        let absence = Absence::begin(1, None).await;
+        let (cluster, away) = (&absence.cluster, absence.away);
+        absence.announce(0).await;
+        absence.until_copied(30.0).await;
+        sleep(seconds(30.0)).await;
+        let (second, node) = ((away + 2) % 6, cluster.node((away + 1) % 6).unwrap());
+        let address = cluster.servers[second].address.clone();
+        node.order(Order::Maintenance { node: address, seconds: 7200 }).await.unwrap();
+        cluster.crash(second);
+        sleep(seconds(90.0)).await;
+
+        let before = fixes_on(cluster, away);
+        let erased = before.values().flatten().next().unwrap();
+        let erase = async || {
+            let vehicle = String::from_utf8(erased.clone()).unwrap();
+            node.order(Order::Erase { vehicle }).await.unwrap();
+            let is_done = |it: &_| sum(it, |it| it.erasures_pending) == 0;
+            cluster.within(seconds(200.0), "it is erased", is_done).await;
+        };
+        if seed == 0 {
+            erase().await;
+        }
+        cluster.start(away).await;
+        sleep(seconds(10.0)).await;
+        if seed == 1 {
+            erase().await;
+        }
+        let after = fixes_on(cluster, away);
+        let leaks = after.iter().filter(|(_, vehicles)| vehicles.contains(erased));
+        assert_eq!(Vec::from_iter(leaks.map(|(path, _)| path)), [""; 0]);
+        let is_spared = |(path, vehicles): &(&String, &BTreeSet<_>)| {
+            absence.before[away].contains(*path) && !vehicles.contains(erased)
+        };
+        let spared = Vec::from_iter(before.iter().filter(is_spared).map(|(path, _)| path));
+        assert!(!spared.is_empty() && spared.iter().all(|path| after.contains_key(*path)));
     });
 }
 
