@@ -23,7 +23,7 @@ use crate::frame::violation;
 const WORD: [u8; 8] = *b"\0convoy\0";
 /// Covers the frames. Nodes with different values refuse each other, so raising it costs a full stop.
 /// What nodes say in the frames changes behind a cluster version instead; see `docs/formats.md`.
-const VERSION: u32 = 7;
+const VERSION: u32 = 8;
 /// The buffer lies under TLS, which by itself asks the socket for 4 KiB at a time. It doubles whenever a
 /// read fills it, since most of a large cluster's connections carry little.
 const READ_BYTES: RangeInclusive<usize> = 8 << 10..=256 << 10;

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 pub type ClusterVersion = u8;
 
 /// The cluster versions that this build speaks.
-pub const CLUSTER_VERSIONS: RangeInclusive<ClusterVersion> = FIFTH_VERSION..=FIFTH_VERSION;
+pub const CLUSTER_VERSIONS: RangeInclusive<ClusterVersion> = SIXTH_VERSION..=SIXTH_VERSION;
 /// That of the slices which release 0.4.0, or an earlier one, has judged.
 pub const FIRST_VERSION: ClusterVersion = 1;
 /// That of the slices which release 0.5.0 has judged.
@@ -21,8 +21,10 @@ pub const SECOND_VERSION: ClusterVersion = 2;
 pub const THIRD_VERSION: ClusterVersion = 3;
 /// That of the slices which release 0.6.1 has judged.
 pub const FOURTH_VERSION: ClusterVersion = 4;
-/// That of this release. `docs/formats.md` lists what it changes.
+/// That of the slices which the preview of 0.7.0, commit `dd199e02`, has judged.
 pub const FIFTH_VERSION: ClusterVersion = 5;
+/// That of this release. `docs/formats.md` lists what it changes.
+pub const SIXTH_VERSION: ClusterVersion = 6;
 
 /// What a cluster was founded with, and what has changed since.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

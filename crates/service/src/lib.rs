@@ -33,7 +33,7 @@ pub use admission::{Admission, Bounds, Source, Ticket, token_hash};
 pub use alarms::{AlarmQuery, AlarmRows, WantedAlarms};
 pub use charter::{
     CLUSTER_VERSIONS, Charter, ClusterVersion, FIFTH_VERSION, FIRST_VERSION, FOURTH_VERSION,
-    SECOND_VERSION, THIRD_VERSION, VersionChange,
+    SECOND_VERSION, SIXTH_VERSION, THIRD_VERSION, VersionChange,
 };
 pub use code::Code;
 pub use descent::Descent;

@@ -17,7 +17,7 @@ use convoy_core::time::rfc3339;
 use convoy_core::{Millis, ReceivedBatch, Roster, Settings, Slice, SliceEvents, Verdict};
 use convoy_formats::Epochs;
 use convoy_reference::{Reference, Report};
-use convoy_service::{CLUSTER_VERSIONS, ClusterStatus, FIFTH_VERSION};
+use convoy_service::{CLUSTER_VERSIONS, ClusterStatus, SIXTH_VERSION};
 use rayon::prelude::*;
 use tokio::runtime::Runtime;
 
@@ -164,7 +164,7 @@ fn has_fixes(status: &ClusterStatus, from_ms: Millis) -> bool {
 
 /// The first slice whose groups were found by this release's rule.
 fn rule_began(status: &ClusterStatus) -> Option<Slice> {
-    status.charter.versions.iter().find(|it| it.version >= FIFTH_VERSION).map(|it| it.from_slice)
+    status.charter.versions.iter().find(|it| it.version >= SIXTH_VERSION).map(|it| it.from_slice)
 }
 
 /// Why route and pace events are not compared, if the cluster has them and they are not.

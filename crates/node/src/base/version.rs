@@ -12,7 +12,7 @@
 //! log entries that it cannot read. A node that has promised nothing, such as a new one, is turned
 //! away by the others. `journal/rolling-upgrades.md` has the options that lost.
 //!
-//! Versions 1 to 4 belong to earlier peer protocols, so no node that speaks them can be among
+//! Versions 1 to 5 belong to earlier peer protocols, so no node that speaks them can be among
 //! the peers. A node promises this build's oldest version as it starts, and a cluster that was at
 //! one of those rises without asking. It runs no slice until it has.
 
@@ -23,7 +23,7 @@ use anyhow::ensure;
 use convoy_core::Slice;
 use convoy_replica::{NodeId, Store};
 use convoy_service::{
-    CLUSTER_VERSIONS, ClusterVersion, FIRST_VERSION, FOURTH_VERSION, VersionChange,
+    CLUSTER_VERSIONS, ClusterVersion, FIFTH_VERSION, FIRST_VERSION, VersionChange,
 };
 use serde::{Deserialize, Serialize};
 
@@ -85,7 +85,7 @@ pub fn check(view: &View, newest: ClusterVersion) -> anyhow::Result<()> {
     let Some(version) = view.topology.version_in_force() else { return Ok(()) };
     ensure!(version <= newest, too_old(version));
     ensure!(
-        version >= OLDEST || version <= FOURTH_VERSION,
+        version >= OLDEST || version <= FIFTH_VERSION,
         "this node's cluster is at cluster version {version}, and this build of convoy {RELEASE} \
          speaks only from {OLDEST} on: upgrade one release at a time"
     );
@@ -174,7 +174,7 @@ mod tests {
 
     #[test]
     fn a_version_that_is_no_longer_spoken_rises_though_a_member_is_down() {
-        for old in FIRST_VERSION..=FOURTH_VERSION {
+        for old in FIRST_VERSION..=FIFTH_VERSION {
             let mut topology = cluster(old);
             raise(&mut topology, &BTreeMap::from([(0, OLDEST), (1, OLDEST)]), 7);
             let charter = topology.charter.unwrap();
@@ -184,15 +184,15 @@ mod tests {
 
     #[test]
     fn the_version_rises_only_on_every_member_s_promise() {
-        let mut topology = cluster(5);
+        let mut topology = cluster(6);
         let mut versions_after = |promised: &[ClusterVersion]| {
             raise(&mut topology, &(0..).zip(promised.iter().copied()).collect(), 7);
             let charter = topology.charter.clone().unwrap();
             (charter.version_at(6), charter.version_at(7), charter.versions.len())
         };
-        assert_eq!(versions_after(&[6, 6, 5]), (5, 5, 1), "one went back just in time");
-        assert_eq!(versions_after(&[6, 6]), (5, 5, 1), "one is down");
-        assert_eq!(versions_after(&[6, 6, 6]), (5, 6, 2));
-        assert_eq!(versions_after(&[6, 6, 6]), (5, 6, 2));
+        assert_eq!(versions_after(&[7, 7, 6]), (6, 6, 1), "one went back just in time");
+        assert_eq!(versions_after(&[7, 7]), (6, 6, 1), "one is down");
+        assert_eq!(versions_after(&[7, 7, 7]), (6, 7, 2));
+        assert_eq!(versions_after(&[7, 7, 7]), (6, 7, 2));
     }
 }
