@@ -55,6 +55,7 @@ pub trait Rules: Send + Sync {
     /// Whether one muted zone holds both places.
     fn mutes_places(&self, raised: Point, now: Point, time_ms: Millis) -> bool;
 
+    /// Whether it has a mute that names no alarms, and so hides all its other alerts.
     fn mutes_vehicle(&self, vehicle: &Vehicle, time_ms: Millis) -> bool;
 
     /// Those that the vehicle's mutes name.

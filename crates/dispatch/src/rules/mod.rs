@@ -163,9 +163,9 @@ impl Rules {
         <dyn convoy_triage::Rules>::mutes_all(self, vehicles, time_ms)
     }
 
-    /// The alarms that a vehicle's mutes named, if it was muted.
-    fn mutes_of(&self, vehicle: &str, time_ms: Millis) -> Option<Alarms> {
-        self.muting.of_vehicle(vehicle, time_ms, || self.at(time_ms).tags(vehicle))
+    /// The alarms that each of a vehicle's mutes named.
+    fn mutes_of(&self, vehicle: &str, time_ms: Millis) -> impl Iterator<Item = Alarms> {
+        self.muting.of_vehicle(vehicle, time_ms, move || self.at(time_ms).tags(vehicle))
     }
 }
 
@@ -229,11 +229,12 @@ impl convoy_triage::Rules for Rules {
     }
 
     fn mutes_vehicle(&self, vehicle: &Vehicle, time_ms: Millis) -> bool {
-        self.mutes_of(vehicle, time_ms).is_some()
+        // A mute of a faulty alarm must not hide the truck's theft.
+        self.mutes_of(vehicle, time_ms).any(Alarms::is_empty)
     }
 
     fn muted_alarms(&self, vehicle: &Vehicle, time_ms: Millis) -> Alarms {
-        self.mutes_of(vehicle, time_ms).unwrap_or_default()
+        self.mutes_of(vehicle, time_ms).fold(Alarms::NONE, Alarms::union)
     }
 }
 

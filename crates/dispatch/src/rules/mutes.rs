@@ -40,7 +40,7 @@ pub struct Mute {
     pub tag: Option<Tag>,
     /// Somebody has ended it, so it is over even where the time trails `until`.
     pub ended: bool,
-    /// The trackers' alarms that it hides too. Those of releases up to 0.6.1 name none.
+    /// If it names any trackers' alarms, it hides those and nothing else.
     pub alarms: Vec<String>,
 }
 
@@ -65,7 +65,7 @@ impl Mute {
         let note = if self.note.is_empty() { String::new() } else { format!(": {}", self.note) };
         let alarms = match self.alarms.is_empty() {
             true => String::new(),
-            false => format!(", with the alarms {}", self.alarms.join(", ")),
+            false => format!(", only the alarms {}", self.alarms.join(", ")),
         };
         format!("{what}{alarms}, until {}{note}", self.until)
     }
@@ -87,7 +87,8 @@ pub struct NewMute {
     vehicles: Vec<Vehicle>,
     /// Mutes every vehicle that has this tag.
     tag: Option<Tag>,
-    /// The trackers' alarms to hide too, such as `jamming`. By default it hides none, and a zone's never does.
+    /// Hides only these alarms of the trackers, such as `jamming`. Without any, it hides all other alerts and no
+    /// alarm. A zone's mute can name none.
     #[serde(default)]
     alarms: Vec<String>,
     /// Up to a year.
@@ -241,6 +242,24 @@ mod tests {
 
     fn mute(from_ms: Millis, until_ms: Millis) -> Mute {
         Mute { from: stamp(from_ms), until: stamp(until_ms), ..Mute::default() }
+    }
+
+    #[test]
+    fn a_mute_that_names_alarms_hides_only_those() {
+        use convoy_triage::Rules as _;
+        let hidden = |each: &[&[&str]]| {
+            let of_truck = |names: &&[&str]| Mute {
+                vehicles: vec!["truck".into()],
+                alarms: names.iter().map(|it| (*it).into()).collect(),
+                ..mute(0, 10)
+            };
+            let rules = Rules::new(1, Default::default(), each.iter().map(of_truck).collect());
+            let truck = "truck".into();
+            (rules.mutes_vehicle(&truck, 5), rules.muted_alarms(&truck, 5).to_string())
+        };
+        assert_eq!(hidden(&[&["jamming"]]), (false, "jamming".into()));
+        assert_eq!(hidden(&[&[]]), (true, String::new()));
+        assert_eq!(hidden(&[&["jamming"], &[], &["tow"]]), (true, "tow|jamming".into()));
     }
 
     #[test]

@@ -47,16 +47,16 @@ impl Muting {
         self.zones.get(zone).into_iter().flatten().any(|it| it.0.contains(&time_ms))
     }
 
-    /// The alarms that a vehicle's mutes named at an instant, if it was muted. `tags` gives those that it had.
+    /// The alarms that each of a vehicle's mutes named at an instant. `tags` gives those that it had.
     pub fn of_vehicle<'a>(
         &self,
         vehicle: &str,
         time_ms: Millis,
         tags: impl Fn() -> Tags<'a>,
-    ) -> Option<Alarms> {
-        let holds = |spell: &Spell| spell.0.contains(&time_ms);
-        let own = self.vehicles.get(vehicle).into_iter().flatten().filter(|it| holds(it));
-        let by_tag = self.tags.iter().filter(|(tag, spell)| holds(spell) && tag.picks(tags()));
-        own.chain(by_tag.map(|it| &it.1)).map(|it| it.1).reduce(Alarms::union)
+    ) -> impl Iterator<Item = Alarms> {
+        let holds = move |spell: &Spell| spell.0.contains(&time_ms);
+        let own = self.vehicles.get(vehicle).into_iter().flatten().filter(move |it| holds(it));
+        let by_tag = self.tags.iter().filter(move |(tag, spell)| holds(spell) && tag.picks(tags()));
+        own.chain(by_tag.map(|it| &it.1)).map(|it| it.1)
     }
 }

@@ -72,14 +72,14 @@ export function muteForm(key, target, ...fields) {
     );
     // The next mute must not hide them unasked.
     Object.assign(alarms, { value: "" }).dispatchEvent(new Event("input"));
-    toast(`Muted for ${length}. ${names.length ? "Other alarms" : "Alarms"} still get through`);
+    toast(`Muted for ${length}. ${names.length ? "All other alerts" : "Alarms"} still get through`);
   };
   return form(
     "Mute",
     mute,
     fields,
     h("div", "row", field("For", duration), field("Reason", note)),
-    field("Alarms to hide too, such as jamming", alarms),
+    field("Alarms to hide instead, such as jamming", alarms),
   );
 }
 
@@ -338,7 +338,7 @@ export function zonesPage(main, signal) {
   on("rules", signal, show);
   on("pulse", signal, show);
   const promise =
-    "A mute silences the list, the sound and webhooks. It hides only the alarms that it names. Everything is still recorded, and a group that drives out of a muted zone alerts.";
+    "A mute silences the list, the sound and webhooks. One that names alarms hides only those, and any other hides no alarm. Everything is still recorded, and a group that drives out of a muted zone alerts.";
   const body = h(
     "div",
     "body",
