@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::case::Alert;
 use crate::guard::Guard;
 use crate::guard::calls::{Calls, Standing};
-use crate::guard::stored::{FirstGuard, SecondGuard};
+use crate::guard::stored::{FirstGuard, SecondGuard, ThirdGuard};
 use crate::ledger::legacy::AlarmLog;
 use crate::outage::Lapse;
 use crate::places::{Square, Usage};
@@ -169,8 +169,14 @@ pub struct Changes {
     /// Release 0.6.0 saved none, so its own is the head's.
     former_slice: Option<Option<Slice>>,
     watch_spans: Option<Rows<Vehicle, (OldSpan, bool)>>,
-    guards: Rows<Vehicle, Guard>,
+    /// Only cluster version 5 saved any.
+    third_guards: Rows<Vehicle, ThirdGuard>,
     lapses: Rows<Vehicle, Lapse>,
+    guards: Rows<Vehicle, Guard>,
+}
+
+fn converted(old: Rows<Vehicle, impl Into<Guard>>) -> Rows<Vehicle, Guard> {
+    old.into_iter().map(|(vehicle, row)| (vehicle, row.map(Into::into))).collect()
 }
 
 impl State {
@@ -187,6 +193,7 @@ impl State {
             watches: self.watches.save(is_whole),
             first_guards: Vec::new(),
             second_guards: Vec::new(),
+            third_guards: Vec::new(),
             guards: self.guards.save(is_whole),
             lapses: self.lapses.save(is_whole),
             places: self.places.save(is_whole),
@@ -210,6 +217,7 @@ impl State {
             alarm_logs,
             first_guards,
             second_guards,
+            third_guards,
             former_tenants,
             former_slice,
             tenures: _,
@@ -223,10 +231,9 @@ impl State {
         self.stands.load(stands);
         self.watches.load(watches);
         self.lapses.load(lapses);
-        self.guards
-            .load(first_guards.into_iter().map(|(id, it)| (id, it.map(Guard::from))).collect());
-        self.guards
-            .load(second_guards.into_iter().map(|(id, it)| (id, it.map(Guard::from))).collect());
+        self.guards.load(converted(first_guards));
+        self.guards.load(converted(second_guards));
+        self.guards.load(converted(third_guards));
         self.guards.load(guards);
         self.places.load(places);
         self.calls.load(calls);

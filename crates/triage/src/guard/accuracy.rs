@@ -4,7 +4,7 @@
 use std::f64::consts::TAU;
 
 use convoy_core::evidence::{Ask, Tracks};
-use convoy_core::{Fix, Point};
+use convoy_core::{Fix, Millis, Point};
 
 use super::exit::Exits;
 use super::rule::Finding::Broken;
@@ -20,7 +20,9 @@ const RINGS: u32 = 4;
 /// An `exit` that the fixes' places alone would raise.
 pub struct Leaving {
     pub(super) breach: Breach,
-    /// At the slice's end.
+    /// The time of the fix that showed it.
+    pub(super) seen_ms: Millis,
+    /// At that time. The plan may have ended by the slice's end.
     pub(super) exits: Exits,
     /// Through the slice's end.
     pub(super) track: Vec<Fix>,
@@ -74,15 +76,14 @@ impl Round {
         }
     }
 
-    /// Judges the slice's fixes again.
+    /// Judges the slice's fixes again, from the one that showed it.
     fn sure_exit(
         &self,
-        Leaving { breach: (vehicle, ..), mut exits, track }: Leaving,
+        Leaving { breach: (vehicle, ..), seen_ms, mut exits, track }: Leaving,
     ) -> Option<Breach> {
         let orders = self.orders(&vehicle);
         let end = Scene::new(self, &orders, &track);
-        let start_ms = self.settings.start_of(self.slice);
-        for (index, fix) in track.iter().enumerate().filter(|it| it.1.time_ms >= start_ms) {
+        for (index, fix) in track.iter().enumerate().filter(|it| it.1.time_ms >= seen_ms) {
             let scene = Scene { now_ms: fix.time_ms, track: &track[..=index], ..end };
             if let Some(Broken(first, words)) = exits.judge_again(&scene) {
                 return Some((

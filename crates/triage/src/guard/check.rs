@@ -7,10 +7,11 @@ use convoy_core::evidence::Evidence;
 use convoy_core::{Fix, Millis, Vehicle};
 
 use super::accuracy::Leaving;
-use super::asleep::Waking;
+use super::asleep::Past;
 use super::dark::DARK_MS_DEFAULT;
+use super::exit::Exits;
 use super::rule::Finding::{self, Broken, IfLonely, Kept};
-use super::rule::Rule;
+use super::rule::{Rule, graver};
 use super::scene::Scene;
 use super::sides::Returns;
 use super::{Guard, corridor, crossing, fence, track};
@@ -31,6 +32,8 @@ struct Findings {
     back_in_zone: Returns,
     /// The time of the fix after which the open `dark` alert began.
     dark_since_ms: Option<Millis>,
+    /// The time of the first fix that showed an exit, and what was secured then.
+    exits: Option<(Millis, Exits)>,
 }
 
 impl Findings {
@@ -71,6 +74,11 @@ impl Guard {
         track
     }
 
+    /// Whether it knows the cause of an open `leap` alert.
+    fn has_leapt(&self) -> bool {
+        !self.trace.leaps.is_empty() || self.twin.is_raised()
+    }
+
     /// Takes the time from the last fix of a scene to its instant.
     fn take_gap(&self, scene: &Scene, found: &mut Findings) {
         if found.dark_since_ms.take_if(|it| self.contact.outgrows(scene, *it)).is_some() {
@@ -87,9 +95,14 @@ impl Guard {
         self.contact.hear(fix);
         let detour = corridor::follow(&mut self.detours, scene, true, &mut found.back_on_route);
         found.note(scene, Rule::Corridor, detour);
+        self.exits.check_alibis(scene);
         self.exits.settle(scene, self.trace.stand);
         let exit = self.exits.follow(scene, true, &mut found.back_in_zone);
+        if exit.is_some() {
+            found.exits.get_or_insert_with(|| (fix.time_ms, self.exits.clone()));
+        }
         found.note(scene, Rule::Exit, exit);
+        found.note(scene, Rule::Leap, self.twin.follow(scene));
         let is_first = !self.has_past && earlier.len() < 2;
         let landed = self.trace.step.map(|[_, to]| scene.at(to.time_ms));
         match self.trace.leap(scene, is_first) {
@@ -97,6 +110,7 @@ impl Guard {
             Some(Broken(..)) if !landed.is_some_and(|it| it.is_guarded()) => {
                 _ = self.trace.leaps.pop()
             }
+            Some(Kept) if self.twin.is_raised() => {}
             leap => found.note(scene, Rule::Leap, leap),
         }
         self.has_past |= !earlier.is_empty();
@@ -108,14 +122,13 @@ impl Guard {
     }
 
     /// Takes a slice, whose end this scene is.
-    fn take_slice(&mut self, end: &Scene, rest: &[Fix], found: &mut Findings) {
+    fn take_slice(&mut self, end: &Scene, past: Past, found: &mut Findings) {
         let (Scene { round, track, .. }, near) = (*end, fence::zones_near(end));
         let start_ms = round.settings.start_of(round.slice);
         let (judged, mut entry) = (track.partition_point(|it| it.time_ms < start_ms), None);
         for (count, fix) in (1..).zip(track).skip(judged) {
             let scene = Scene { now_ms: fix.time_ms, track: &track[..count], ..*end };
-            let waking = Some(Waking { fix: *fix, stood_at: self.trace.stand.map(|it| it.point) });
-            self.secure_where_it_was(&Scene { track: &track[..count - 1], waking, ..scene }, rest);
+            self.secure_where_it_was(&Scene { track: &track[..count - 1], ..scene }, past);
             self.take_fix(&scene, found);
             self.visits.leave(&scene);
             entry = entry.or(self.visits.enter(&scene, &near));
@@ -126,11 +139,11 @@ impl Guard {
         // Plans and zones change between fixes too, but a fix from before a plan does not break it.
         self.visits.leave(end);
         corridor::follow(&mut self.detours, end, false, &mut found.back_on_route);
-        self.secure_where_it_was(end, rest);
+        self.secure_where_it_was(end, past);
         self.exits.follow(end, false, &mut found.back_in_zone);
-        found.note(end, Rule::Leap, self.trace.leaps.is_empty().then_some(Kept));
+        found.note(end, Rule::Leap, (!self.has_leapt()).then_some(Kept));
         found.note(end, Rule::Frozen, track.last().and_then(|it| self.trace.frozen(it)));
-        found.note(end, Rule::Stop, self.trace.stop(end));
+        found.note(end, Rule::Stop, graver(self.unheard_stop(end), self.trace.stop(end)));
         self.take_gap(end, found);
 
         let last = &track[track.len().saturating_sub(crossing::FIXES - 1)..];
@@ -158,6 +171,7 @@ impl State {
         guard.begin_with(rest, now_ms);
         let (past, later) = seen.split_at(seen.partition_point(|it| it.time_ms < now_ms));
         let (track, orders) = (guard.track(round, past), round.orders(vehicle));
+        guard.began_ms = guard.began_ms.or_else(|| orders.first_guarded_ms(&round.ruled_ms()));
         let is_leaving = round.patrol.leaving.contains(vehicle);
         // A flood that is refused must not hide the vehicles of a quiet shard for good.
         let is_turned_away = round.intake == Intake::Refusing
@@ -186,6 +200,7 @@ impl State {
             // Their alerts have ended with the guard.
             guard.visits.end_all(round.settings.start_of(round.slice));
             guard.trace.leaps.clear();
+            guard.twin = Default::default();
         }
         let entries =
             Vec::from_iter(round.patrol.open(vehicle, Subject::Guard(Rule::Entry)).cloned());
@@ -197,7 +212,7 @@ impl State {
                 places.for_each(|it| guard.visits.adopt(&end, id.born, it));
             }
         }
-        if guard.trace.leaps.is_empty() && round.patrol.broken(vehicle).contains(&Rule::Leap) {
+        if !guard.has_leapt() && round.patrol.broken(vehicle).contains(&Rule::Leap) {
             // Release 0.6.0 did not store whether a step had been raised.
             guard.trace.leaps.extend(guard.trace.step.take().map(|it| it[0]));
         }
@@ -209,7 +224,7 @@ impl State {
             .map(|it| Vec::from_iter(round.patrol.open(vehicle, Subject::Guard(it)).cloned()));
         guard.detours.adopt(detours.iter().map(|it| it.born));
         guard.exits.alerts.adopt(exits.iter().map(|it| it.born));
-        guard.take_slice(&Scene { late: evidence.last_late.get(vehicle), ..end }, rest, &mut found);
+        guard.take_slice(&end, Past { rest, late: evidence.last_late.get(vehicle) }, &mut found);
 
         for id in entries.iter().filter(|it| !guard.visits.sustain(it.born)) {
             self.end_breach(round, id, SilenceEnd::LeftZone, track.last());
@@ -233,9 +248,9 @@ impl State {
                     self.doubt(round, (vehicle.clone(), rule, fix, words), guard)
                 }
                 Broken(fix, words) if rule == Rule::Exit => {
-                    let (breach, exits) =
-                        ((vehicle.clone(), rule, fix, words), guard.exits.clone());
-                    round.patrol.exits.push(Leaving { breach, exits, track: track.clone() });
+                    let (seen_ms, exits) = found.exits.take().expect("each exit notes it");
+                    let (breach, track) = ((vehicle.clone(), rule, fix, words), track.clone());
+                    round.patrol.exits.push(Leaving { breach, seen_ms, exits, track });
                 }
                 Broken(fix, words) => {
                     guard.limited.extend(is_wait.then_some(rule));

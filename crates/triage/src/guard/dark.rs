@@ -3,6 +3,7 @@
 use convoy_core::{Fix, Millis, Settings, Slice};
 use serde::{Deserialize, Serialize};
 
+use super::Guard;
 use super::plan::Plan;
 use super::rule::Finding::{self, Broken, IfLonely, Kept};
 use super::rule::in_words;
@@ -117,5 +118,36 @@ impl Contact {
         }
         let finding = if planned_ms.is_some() || self.was_driving { Broken } else { IfLonely };
         Some(finding(last, format!("it has sent nothing for over {}", in_words(limit_ms))))
+    }
+}
+
+impl Guard {
+    /// Holds a silence against its plans' limits for a stop. Many trackers go off with the engine, so one that was
+    /// not driving stands where it was last heard. Without such a limit, `dark` tells of it sooner.
+    pub(super) fn unheard_stop(&self, scene: &Scene) -> Option<Finding> {
+        let Some(last) = scene.track.last() else { return Some(Kept) };
+        let unheard_ms = scene.now_ms - last.time_ms;
+        // Until then, whether it was driving is known only if its next fix is late.
+        let is_silent = unheard_ms > WATCHED_BEFORE_MS && scene.is_silence(unheard_ms);
+        if !is_silent || self.contact.was_driving || self.trace.is_frozen() {
+            return Some(Kept);
+        }
+        let halt = Fix::new(last.time_ms.max(self.began_ms.unwrap_or(Millis::MIN)), last.point);
+        let stand = self.trace.stand.unwrap_or(halt);
+        // If it was not seen to stand, its last fix may be wild.
+        let few = scene.last_few().filter(|_| self.trace.stand.is_none()).unwrap_or_default();
+        let judge = |scene: &Scene, planned_ms: Option<Millis>| {
+            let stood_ms = scene.now_ms - stand.time_ms;
+            let may_stand = || few.iter().chain([&stand]).any(|it| scene.may_stand_at(it.point));
+            let Some(limit_ms) = planned_ms.filter(|it| stood_ms > *it && !may_stand()) else {
+                return Some(Kept);
+            };
+            let words =
+                format!("it stopped over {} ago, and has fallen silent", in_words(limit_ms));
+            let deaf_ms = self.contact.deaf_ms();
+            (stood_ms - deaf_ms > limit_ms && scene.is_silence(unheard_ms - deaf_ms))
+                .then_some(Broken(stand, words))
+        };
+        scene.by_limits(|it| it.stop_ms_max, judge)
     }
 }

@@ -7,7 +7,7 @@ use convoy_core::{Fix, Point};
 use serde::{Deserialize, Serialize};
 
 use super::accuracy::may_be_in;
-use super::asleep::SLEEP_MS;
+use super::presence::{Alibi, Hints, SLEEP_MS};
 use super::rule::Finding::{self, Broken, Kept};
 use super::scene::Scene;
 use super::sides::{Returns, Sides};
@@ -19,6 +19,8 @@ pub struct Stay {
     /// Where it last stood there, or else was first seen. If its plan gives way to another, a secure zone that holds this takes over.
     /// Release 0.6.0 stored none.
     pub place: Option<Point>,
+    /// Where it may have been instead, until its next fixes tell.
+    pub alibi: Option<Alibi>,
 }
 
 /// The secure zone that a vehicle was last in, by some of its plans.
@@ -28,9 +30,9 @@ pub struct Secured(pub Option<Stay>);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Exits {
     /// Without the plans of its tenant's tags.
-    own: Secured,
+    pub(super) own: Secured,
     /// With them, while it has any.
-    with_declared: Option<Secured>,
+    pub(super) with_declared: Option<Secured>,
     /// In that order.
     pub alerts: Sides,
 }
@@ -48,23 +50,57 @@ impl Exits {
         self.with_declared.iter().chain([&self.own]).all(|it| it.0.is_some())
     }
 
-    /// Notes the zones that its last fixes are in, and gives what each side finds.
-    pub fn see(&mut self, scene: &Scene) -> [Option<Finding>; 2] {
-        let own_scene = Scene { with_declared: false, ..*scene };
+    /// Begins or ends the side of its tenant's tags, as the plans of a scene have it.
+    fn choose_sides(&mut self, scene: &Scene) {
         if scene.plans().any(|it| it.is_declared) {
-            let with_declared = self.with_declared.get_or_insert_with(|| {
+            self.with_declared.get_or_insert_with(|| {
                 self.alerts.0[1] = self.alerts.0[0];
                 self.own.clone()
             });
-            let finding = with_declared.follow(scene);
-            return [self.own.follow(&own_scene), finding];
-        }
-        // The service may have taken that tag's zone into a plan of its own.
-        if let Some(secured) = self.with_declared.take().filter(|_| self.own.0.is_none()) {
+        } else if let Some(secured) = self.with_declared.take().filter(|_| self.own.0.is_none()) {
+            // The service may have taken that tag's zone into a plan of its own.
             self.own = secured;
             self.alerts.0 = [self.alerts.0[1], None];
         }
-        [self.own.follow(&own_scene), Some(Kept)]
+    }
+
+    /// Each side, and a scene with only its plans.
+    fn sides<'a>(&mut self, scene: &Scene<'a>) -> impl Iterator<Item = (&mut Secured, Scene<'a>)> {
+        let own = (&mut self.own, Scene { with_declared: false, ..*scene });
+        [own].into_iter().chain(self.with_declared.as_mut().map(|it| (it, *scene)))
+    }
+
+    /// Secures it in a zone that it is [inside](Scene::inside), on each side that has none.
+    pub fn secure(&mut self, scene: &Scene, hints: Hints) {
+        self.choose_sides(scene);
+        for (secured, scene) in self.sides(scene) {
+            secured.hand_over(&scene);
+            if secured.0.is_none() {
+                secured.0 = scene.secure_zones().find_map(|zone| {
+                    let (fix, alibi) = scene.inside(zone, hints)?;
+                    Some(Stay { zone: zone.clone(), place: Some(fix.point), alibi })
+                });
+            }
+        }
+    }
+
+    /// What each side finds of its last fixes.
+    fn see(&mut self, scene: &Scene) -> [Option<Finding>; 2] {
+        self.choose_sides(scene);
+        let mut findings = self.sides(scene).map(|(secured, scene)| secured.follow(&scene));
+        [(); 2].map(|()| findings.next().unwrap_or(Some(Kept)))
+    }
+
+    /// Takes a fix, and lets go of a vehicle that it shows never to have been inside.
+    pub fn check_alibis(&mut self, scene: &Scene) {
+        for (Secured(secured), scene) in self.sides(scene) {
+            let Some(Stay { zone, alibi, .. }) = secured else { continue };
+            match alibi.and_then(|it| it.holds(&scene, zone)) {
+                Some(true) => *secured = None,
+                Some(false) => *alibi = None,
+                None => {}
+            }
+        }
     }
 
     /// Lets go of a vehicle that has stayed for [`SLEEP_MS`] where its plans no longer secure it: it wakes there,
@@ -72,8 +108,7 @@ impl Exits {
     pub fn settle(&mut self, scene: &Scene, stand: Option<Fix>) {
         let Some(few @ [first, .., last]) = scene.last_few() else { return };
         let is_long_ago = |fix: &Fix| last.time_ms - fix.time_ms >= SLEEP_MS;
-        let own = (&mut self.own, Scene { with_declared: false, ..*scene });
-        for (secured, scene) in self.with_declared.iter_mut().map(|it| (it, *scene)).chain([own]) {
+        for (secured, scene) in self.sides(scene) {
             secured.0.take_if(|stay| {
                 let is_there = |fix: &Fix| stay.is_in_lapsed_part(&scene, fix);
                 let mut arrivals = stand.iter().chain([first]);
@@ -138,23 +173,16 @@ impl Secured {
 
     fn follow(&mut self, scene: &Scene) -> Option<Finding> {
         self.hand_over(scene);
+        let Some(stay @ Stay { zone, place, .. }) = &self.0 else { return Some(Kept) };
         let zones = || scene.secure_zones();
-        let mut possible = zones().filter(|zone| !scene.has_left_unheard(zone));
-        // It takes more to show that it is back, which ends an alert.
-        let is_secured = self.0.is_some();
-        let inside = |zone| match scene.within(zone) {
-            None if !is_secured => scene.asleep_in(zone).or_else(|| scene.slept_in(zone)),
-            within => within,
-        };
-        if let Some((zone, fix)) = possible.find_map(|it| Some((it, inside(it)?))) {
-            let known = self.0.as_ref().filter(|it| it.zone == *zone).and_then(|it| it.place);
-            let is_current = |it| scene.holds(zone, it) && !stands_elsewhere(scene, it);
-            if !known.is_some_and(is_current) {
-                self.0 = Some(Stay { zone: zone.clone(), place: Some(fix.point) });
+        // No doubt ends an alert, so it is back only once its fixes bear that out.
+        if let Some((holder, fix)) = zones().find_map(|it| Some((it, scene.within(it)?))) {
+            let is_current = |it| scene.holds(holder, it) && !stands_elsewhere(scene, it);
+            if holder != zone || !place.is_some_and(is_current) {
+                self.0 = Some(Stay { zone: holder.clone(), place: Some(fix.point), alibi: None });
             }
             return Some(Kept);
         }
-        let Some(stay @ Stay { zone, place }) = &self.0 else { return Some(Kept) };
         if stay.has_lapsed(scene) {
             return None;
         }

@@ -18,6 +18,7 @@ mod fence;
 mod inquiry;
 mod lonely;
 pub mod plan;
+mod presence;
 pub mod rule;
 mod same_way;
 mod scene;
@@ -25,6 +26,7 @@ mod sides;
 pub mod stored;
 pub mod tail;
 mod track;
+mod twin;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -62,6 +64,9 @@ pub struct Guard {
     tail: tail::Tail,
     /// The fix of a late tracker that its next turn needs, if the evidence will lack it.
     before_turn: Option<Fix>,
+    twin: twin::Twin,
+    /// Since when it is guarded. A stop that nobody has seen counts from then at the earliest.
+    began_ms: Option<Millis>,
 }
 
 /// The guard's part of one slice.

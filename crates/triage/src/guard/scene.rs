@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use convoy_core::{Fix, Millis, Point, rest};
+use convoy_core::{Fix, Millis, Point};
 
-use super::asleep::Waking;
 use super::plan::{Corridor, Plan};
 use super::rule::Finding::{self, Broken, Kept};
 use super::rule::graver;
@@ -32,10 +31,6 @@ pub struct Scene<'a> {
     pub now_ms: Millis,
     /// Its latest fixes until then.
     pub track: &'a [Fix],
-    /// Its latest late position, if it was silent.
-    pub late: Option<&'a Fix>,
-    /// Only while the silence after that track is judged.
-    pub waking: Option<Waking>,
 }
 
 /// A place, and four that are so far from it.
@@ -48,7 +43,7 @@ impl<'a> Scene<'a> {
     /// With all its plans, at the end of the slice.
     pub fn new(round: &'a Round, orders: &'a Orders, track: &'a [Fix]) -> Self {
         let now_ms = round.end_ms();
-        Self { round, orders, with_declared: true, now_ms, track, late: None, waking: None }
+        Self { round, orders, with_declared: true, now_ms, track }
     }
 
     /// The same fixes under the rules of another instant.
@@ -153,25 +148,6 @@ impl<'a> Scene<'a> {
         }
         let mut inside = self.track.iter().rev().take_while(|it| self.holds(zone, it.point));
         inside.find(|it| last.time_ms - it.time_ms >= LEG_MS).copied()
-    }
-
-    /// One of its last fixes that is in a zone, if it has fallen silent with none of them clear of that.
-    /// Beside the fence noise puts some outside, and a sleeper sends no more to make up for those.
-    pub fn asleep_in(&self, zone: &str) -> Option<Fix> {
-        let silent_at_ms = rest::silent_at_ms(&self.round.settings, self.round.slice);
-        let is_near = |fix: &Fix| !self.is_clear_of(zone, fix.point);
-        if self.track.last()?.time_ms >= silent_at_ms || !self.last_few()?.iter().all(is_near) {
-            return None;
-        }
-        let mut near = self.track.iter().rev().take_while(|it| is_near(it));
-        near.find(|it| self.holds(zone, it.point)).copied()
-    }
-
-    /// Whether a late position shows that it has been out of a zone since its last fix.
-    pub fn has_left_unheard(&self, zone: &str) -> bool {
-        let late =
-            self.late.filter(|late| self.track.last().is_some_and(|it| it.time_ms < late.time_ms));
-        late.is_some_and(|late| late.time_ms <= self.now_ms && self.is_clear_of(zone, late.point))
     }
 
     pub fn may_stand_at(&self, place: Point) -> bool {

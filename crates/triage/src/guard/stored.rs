@@ -1,4 +1,4 @@
-//! A guarded vehicle's row as releases 0.6.0 and 0.6.1 stored it.
+//! A guarded vehicle's row as earlier releases stored it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,7 +6,7 @@ use convoy_core::{Fix, Millis, Point, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use super::dark::Contact;
-use super::exit::{Secured, Stay};
+use super::exit::{Exits, Secured, Stay};
 use super::fence::Visits;
 use super::lonely::Site;
 use super::rule::Rule;
@@ -70,7 +70,7 @@ impl From<FirstGuard> for Guard {
         };
         let (repeats, step) = (old.frozen.map(|it| (it, Some(true))), old.leap);
         let trace = Trace { stand, has_driven, departure, repeats, step, ..Trace::default() };
-        let secured = Secured(old.secured_in.map(|zone| Stay { zone, place: None }));
+        let secured = Secured(old.secured_in.map(|zone| Stay { zone, place: None, alibi: None }));
         let mut guard = Self {
             has_past: unheard_since.is_none(),
             contact,
@@ -97,7 +97,7 @@ pub struct SecondGuard {
     lost_ms: Option<Millis>,
     clues: Vec<Fix>,
     detours: Sides,
-    secured: Secured,
+    secured: SecondSecured,
     visits: Visits,
     trace: Trace,
     site: Option<Site>,
@@ -114,7 +114,7 @@ impl From<SecondGuard> for Guard {
             contact: old.contact,
             clues: old.clues,
             detours: old.detours,
-            exits: old.secured.into(),
+            exits: Secured::from(old.secured).into(),
             visits: old.visits,
             trace: old.trace,
             site: old.site,
@@ -122,6 +122,55 @@ impl From<SecondGuard> for Guard {
             alarms: old.alarms,
             tail: old.tail,
             before_turn: old.before_turn,
+            ..Self::default()
+        }
+    }
+}
+
+/// A stay's zone and place.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct SecondSecured(Option<(String, Option<Point>)>);
+
+impl From<SecondSecured> for Secured {
+    fn from(old: SecondSecured) -> Self {
+        Self(old.0.map(|(zone, place)| Stay { zone, place, alibi: None }))
+    }
+}
+
+/// That of cluster version 5.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct ThirdGuard {
+    has_past: bool,
+    contact: Contact,
+    clues: Vec<Fix>,
+    detours: Sides,
+    exits: (SecondSecured, Option<SecondSecured>, Sides),
+    visits: Visits,
+    trace: Trace,
+    site: Option<Site>,
+    limited: BTreeSet<Rule>,
+    alarms: crate::ledger::legacy::Heard,
+    tail: tail::Tail,
+    before_turn: Option<Fix>,
+}
+
+impl From<ThirdGuard> for Guard {
+    fn from(old: ThirdGuard) -> Self {
+        let (own, with_declared, alerts) = old.exits;
+        Self {
+            has_past: old.has_past,
+            contact: old.contact,
+            clues: old.clues,
+            detours: old.detours,
+            exits: Exits { own: own.into(), with_declared: with_declared.map(Into::into), alerts },
+            visits: old.visits,
+            trace: old.trace,
+            site: old.site,
+            limited: old.limited,
+            alarms: old.alarms,
+            tail: old.tail,
+            before_turn: old.before_turn,
+            ..Self::default()
         }
     }
 }

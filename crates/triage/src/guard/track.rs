@@ -22,7 +22,7 @@ const CREEPS_M: f64 = 3.0 * STANDS_M;
 pub const RESTS_KMH_MAX: f64 = 3.0;
 const FROZEN_MS: Millis = 60_000;
 /// No vehicle gets further than this, plus what this speed allows.
-const LEAP_M: f64 = 2_000.0;
+pub const LEAP_M: f64 = 2_000.0;
 const LEAP_MPS: f64 = 70.0;
 /// No truck keeps up more than this, as the crow flies.
 const TRIP_MPS: f64 = 36.0;
@@ -180,11 +180,19 @@ impl Trace {
             return Some(Kept);
         };
         let finding = if planned_ms.is_some() { Broken } else { IfLonely };
-        // A frozen tracker does not tell whether it stands.
-        let is_frozen = matches!(self.repeats, Some((_, Some(true))));
         let last = scene.track.last().filter(|it| is_at(stand.point, it))?;
-        (!is_frozen && last.time_ms - stand.time_ms > limit_ms)
+        let has_stood = last.time_ms - stand.time_ms > limit_ms;
+        // Only a plan's limit counts a silence as a stop.
+        if !has_stood && planned_ms.is_none() && scene.is_silence(scene.now_ms - last.time_ms) {
+            return Some(Kept);
+        }
+        (has_stood && !self.is_frozen())
             .then(|| finding(stand, format!("it has stood for over {}", in_words(limit_ms))))
+    }
+
+    /// A frozen tracker does not tell whether it stands.
+    pub fn is_frozen(&self) -> bool {
+        matches!(self.repeats, Some((_, Some(true))))
     }
 
     /// Takes a fix.

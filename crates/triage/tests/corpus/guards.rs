@@ -108,7 +108,7 @@ fn stories() -> Vec<(Story, Option<Planner>, &'static str)> {
         (
             in_company(story("the same with a limit", |s| (s < 240.0).then(|| halts(s)))),
             Some(brief),
-            "dark",
+            "stopdark",
         ),
         (story("switched off in a yard", |s| (s < 240.0).then_some([-50_200.0, 0.0])), None, ""),
         (story("cut off on the move", |s| (s < 300.0).then_some([20.0 * s, 0.0])), None, "silent"),

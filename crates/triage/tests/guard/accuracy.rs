@@ -4,7 +4,7 @@ use convoy_core::Fix;
 use convoy_triage::{Entry, Local};
 
 use super::stage::{Story, breaches, in_words, place};
-use super::{motorway, planned};
+use super::{motorway, planned, securing};
 
 /// A truck in a square yard, whose fixes from 300 s on lie where `drift` says, with that accuracy.
 fn play(half_m: i32, every_s: usize, drift: impl Fn(i64) -> ([f64; 2], i64)) -> Vec<Entry> {
@@ -55,4 +55,21 @@ fn a_truck_that_drives_off_with_poor_fixes_is_raised_once_it_is_beyond_them() {
         });
         assert!((1..=2).contains(&(poor - sharp)), "every {every_s} s: {sharp} and {poor}");
     }
+}
+
+#[test]
+fn an_exit_whose_fixes_state_an_accuracy_is_raised_though_its_plan_ends_in_the_same_slice() {
+    let mut orders = securing("yard");
+    orders.plan.as_mut().unwrap().span_ms.end = 309_500;
+    let story = Story::new(0, motorway(), orders);
+    let row = |s: i64| {
+        let mut fix =
+            Fix::new(1_000 * s, place([if s < 300 { 0.0 } else { 500.0 }, s as f64 / 9.0]));
+        fix.state_accuracy(5_000);
+        (fix, fix.time_ms)
+    };
+    let mut local = Local::new(&Default::default(), -1);
+    local.fixes.add(b"v0", (0..500).map(row));
+    let entries = Vec::from_iter((0..40).flat_map(|slice| story.take(&mut local, slice)));
+    assert_eq!(in_words(&entries), "exit /exit");
 }

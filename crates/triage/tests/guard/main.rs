@@ -12,6 +12,7 @@ mod rough_tracks;
 mod silences;
 mod sleepers;
 mod stage;
+mod thefts;
 mod towns;
 mod watches;
 
@@ -271,6 +272,23 @@ fn the_time_in_which_the_cluster_is_down_is_no_blackout() {
 }
 
 #[test]
+fn the_time_in_which_the_cluster_is_down_makes_no_stop_of_a_short_halt() {
+    let halt = way(&[(0, 0, 0), (100, 1_500, 0), (200, 1_500, 0), (900, 12_000, 0)]);
+    let orders = planned(&[], |it| it.stop_ms_max = Some(200_000));
+    assert_eq!(Story { outage_s: 190..600, ..Story::new(800, halt, orders) }.shares(""), [1.0; 2]);
+}
+
+#[test]
+fn the_stop_of_a_truck_that_is_already_silent_counts_from_the_start_of_its_guard() {
+    let orders =
+        planned(&[("depot", [6_000, -500, 7_500, 500])], |it| it.stop_ms_max = Some(300_000));
+    for (length_s, owed) in [(1_290, ""), (1_320, "stop")] {
+        let story = Story::new(length_s, off(400, NEVER, halting()), Orders::default());
+        story.then(1_000, orders.clone()).gives(owed);
+    }
+}
+
+#[test]
 fn a_silence_stands_in_for_dark_only_without_a_limit() {
     let both = Orders { is_watched: true, ..dark_after(120) };
     Story::new(400, off(100, NEVER, motorway()), both).gives("dark");
@@ -294,7 +312,7 @@ fn a_stop_and_a_blackout_end_with_the_limit_that_raised_them() {
             };
             story(halting()).gives("stop /stop");
             let dark = story(off(450, NEVER, halting()));
-            dark.gives("dark /dark");
+            dark.gives("stop dark /stop /dark");
             let end = dark.play(0, false).pop().unwrap().assessment.silence.unwrap().ended;
             assert_eq!(end.unwrap().1.words(), "it may now be dark there for that long");
         }
@@ -382,7 +400,7 @@ fn stolen_asleep_with(before: Orders, seed: u64, add: impl Fn(&mut Local)) -> St
 #[test]
 fn a_lone_fix_long_before_a_sleepers_plan_raises_nothing_else() {
     for (seed, (east_m, owed)) in
-        (0..6).flat_map(|seed| [(0.0, "exit"), (400.0, "")].map(|it| (seed, it)))
+        (0..6).flat_map(|seed| [(0.0, "exit"), (3_000.0, "")].map(|it| (seed, it)))
     {
         let fix = Fix::new(4_000_000, place([east_m, 0.0]));
         let add = |it: &mut Local| it.fixes.add(b"v0", [(fix, fix.time_ms)]);
@@ -396,7 +414,7 @@ fn a_sleepers_lone_fix_counts_with_those_before_it() {
     for (case, before) in [Orders::default(), watched(), securing_another_yard()].iter().enumerate()
     {
         for at_s in [4_000, 4_500, 5_500, 7_000, 7_950, 8_010, 8_500, 8_930] {
-            for (seed, (east_m, owed)) in (0..6).zip([(0.0, 1), (400.0, 0)].into_iter().cycle()) {
+            for (seed, (east_m, owed)) in (0..6).zip([(0.0, 1), (3_000.0, 0)].into_iter().cycle()) {
                 let fix = Fix::new(1_000 * at_s, place([east_m, 0.0]));
                 let add = |it: &mut Local| it.fixes.add(b"v0", [(fix, fix.time_ms)]);
                 let found = stolen_asleep_with(before.clone(), seed, add);
@@ -408,6 +426,27 @@ fn a_sleepers_lone_fix_counts_with_those_before_it() {
         }
     }
     assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+/// N663. A tracker that wakes for one fix has just had a cold start.
+#[test]
+fn one_position_near_the_yard_frees_a_sleeper_only_if_it_wakes_there() {
+    let fix = Fix::new(700_000, place([0.0, 900.0]));
+    for (seed, (north_m, owed)) in
+        (0..6).flat_map(|it| [(900, false), (-900, true)].map(|end| (it, end)))
+    {
+        let marks = [(100, 0, 0), (600, 0, north_m), (9_700, 0, north_m), (9_900, 3_000, north_m)];
+        let story = Story { ways: vec![off(100, 9_640, way(&marks))], ..stolen_asleep(watched()) };
+        for is_late in [false, true] {
+            let mut local = story.record(seed, false);
+            match is_late {
+                true => local.fixes.add_kept(b"v0", fix, 900_000),
+                false => local.fixes.add(b"v0", [(fix, fix.time_ms)]),
+            }
+            let entries = Vec::from_iter((0..990).flat_map(|it| story.take(&mut local, it)));
+            assert_eq!(in_words(&entries).contains("exit"), owed, "seed {seed}, late: {is_late}");
+        }
+    }
 }
 
 #[test]
@@ -486,11 +525,11 @@ fn open_n311_a_zone_that_was_left_just_before_the_upgrade_is_not_entered_again()
     for seed in stage::seeds() {
         let (mut local, ended) =
             (story.record(seed, false), stage::breaches(&story.play(seed, false))[1].0);
-        // Release 0.6.0 saved nothing of that zone, and none of the last four fields.
+        // Release 0.6.0 saved nothing of that zone, and none of the last five fields.
         let mut saved =
             postcard::to_stdvec(&Local::new(&Default::default(), ended).machine().save(true))
                 .unwrap();
-        saved.splice(saved.len() - 5.., [0; 8]);
+        saved.splice(saved.len() - 6.., [0; 9]);
         *local.machine() =
             Machine::load([postcard::from_bytes(&saved).unwrap()], Default::default());
         let entries = Vec::from_iter((ended + 1..30).flat_map(|it| story.take(&mut local, it)));
@@ -535,14 +574,18 @@ fn a_tail_that_set_off_from_the_trucks_yard_is_missed_as_often_as_stated() {
     quality::assert_as_stated(&[("tail-from-the-yard", usize::from(neighbour != "tail"), 1)]);
 }
 
-/// The file is what that release's machine saved after 80 slices of this story, with seed 0.
+/// Each file is what an earlier machine saved after 80 slices of this story, with seed 0.
 #[test]
-fn the_alerts_that_release_0_6_0_left_open_go_on_and_end() {
-    let (story, bytes) = (breaking_every_rule(), include_bytes!("saved-by-0.6.0.bin"));
-    let saved = postcard::from_bytes(&[&bytes[..], &[0; 32]].concat()).unwrap();
-    let mut local = story.record(0, false);
-    *local.machine() = convoy_triage::Machine::load([saved], Default::default());
-    let entries = Vec::from_iter((80..150).flat_map(|it| story.take(&mut local, it)));
-    assert_eq!(in_words(&entries), "/dark /stop /entry /corridor /exit");
-    assert_eq!(stage::breaches(&entries), stage::breaches(&story.play(0, false))[5..]);
+fn the_alerts_that_earlier_releases_left_open_go_on_and_end() {
+    let story = breaking_every_rule();
+    for bytes in
+        [&include_bytes!("saved-by-0.6.0.bin")[..], include_bytes!("saved-by-version-5.bin")]
+    {
+        let saved = postcard::from_bytes(&[bytes, &[0; 32]].concat()).unwrap();
+        let mut local = story.record(0, false);
+        *local.machine() = convoy_triage::Machine::load([saved], Default::default());
+        let entries = Vec::from_iter((80..150).flat_map(|it| story.take(&mut local, it)));
+        assert_eq!(in_words(&entries), "/dark /stop /entry /corridor /exit");
+        assert_eq!(stage::breaches(&entries), stage::breaches(&story.play(0, false))[5..]);
+    }
 }

@@ -346,7 +346,7 @@ fn a_narrow_zone_that_is_crossed_at_the_upgrade_is_entered() {
                 postcard::to_stdvec(&Local::new(&Default::default(), last).machine().save(true))
                     .unwrap();
             if is_upgraded {
-                saved.splice(saved.len() - 5.., [0; 8]);
+                saved.splice(saved.len() - 6.., [0; 9]);
             }
             let mut local = story.record(seed, false);
             *local.machine() =
@@ -357,4 +357,15 @@ fn a_narrow_zone_that_is_crossed_at_the_upgrade_is_entered() {
         count += usize::from(!fresh.is_empty());
     }
     assert!(count > 0);
+}
+
+#[test]
+fn a_second_tracker_raises_one_leap_which_ends_when_only_one_is_left() {
+    for every_s in [1, 5, 15] {
+        let (parked, leaving) = (way(&[(0, 0, 0)]), way(&[(100, 0, 0), (2_100, 30_000, 0)]));
+        let is_second = move |s: f64| s < 900.0 && (s as usize / every_s).is_multiple_of(2);
+        let both: Way = Box::new(move |s| if is_second(s) { leaving(s) } else { parked(s) });
+        let story = Story::new(1_600, thrown(0..0, [0.0; 2], both), securing("yard"));
+        assert_eq!(reported(story, (0..1_700).step_by(every_s)), "leap /leap", "{every_s} s");
+    }
 }

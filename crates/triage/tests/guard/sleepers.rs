@@ -160,9 +160,18 @@ fn a_wild_fix_in_the_yard_does_not_secure_a_truck_that_sleeps_outside() {
 
 #[test]
 fn a_truck_that_had_driven_off_before_its_sleep_and_its_plan_raises_no_exit() {
-    for every_s in [5, 10, 15, 30, 60] {
-        let east_m = |n| (900.0 - 15.0 * (every_s * n) as f64).max(100.0);
+    for (every_s, last_m) in [(5, 900.0), (10, 900.0), (15, 900.0), (30, 900.0), (60, 1_800.0)] {
+        let east_m = |n| (last_m - 15.0 * (every_s * n) as f64).max(100.0);
         assert_eq!(exits_after(every_s, east_m, 3_000.0)[1], 0, "{every_s} s");
+    }
+}
+
+/// N663. A truck that has driven off, and falls silent after one fix outside, gives the same.
+#[test]
+fn a_slow_trackers_last_fix_that_is_thrown_far_hides_no_theft() {
+    for (every_s, thrown_m) in [(30, 350.0), (30, 700.0), (60, 800.0), (60, 1_900.0)] {
+        let east_m = |n| if n == 0 { 100.0 + thrown_m } else { 100.0 };
+        assert_eq!(exits_after(every_s, east_m, 5_000.0), [10; 2], "{every_s} s, {thrown_m} m");
     }
 }
 
