@@ -7,7 +7,7 @@ use crate::Millis;
 /// One sending of a row, which its retries share. The same ID proves a copy. Another proves nothing,
 /// since a tracker's own resend is a new message to its broker.
 ///
-/// IDs are compared only among one vehicle's alarms at one place, so a few bits are enough.
+/// IDs are compared only among one vehicle's alarms at one place and time, so a few bits are enough.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DeliveryId(u32);
 

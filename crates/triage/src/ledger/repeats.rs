@@ -45,11 +45,11 @@ pub struct Repeats {
     pub deliveries: [VecDeque<Delivery>; 2],
 }
 
-/// It has no time, since each copy of a row without one is dated by its arrival.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delivery {
     id: u32,
-    place: Option<u32>,
+    /// The [`dated_mark`] of its row. If that had no time, it is the [`mark`], since each copy is dated by its arrival.
+    mark: Option<u32>,
     day: u16,
 }
 
@@ -79,10 +79,6 @@ impl Sent {
         self.fix.has_unset_clock(self.received_ms)
     }
 
-    fn had_no_time(&self) -> bool {
-        matches!(self.fix.alarms.dating(), Dating::Arrival | Dating::Bridge)
-    }
-
     /// The time under which a log has it. An unset clock does not tell how far apart two reports are.
     fn logged_ms(&self) -> Millis {
         if self.has_unset_clock() { self.received_ms } else { self.fix.time_ms }
@@ -94,6 +90,16 @@ fn mark(fix: &Fix) -> Option<u32> {
     let Point { lat_e7, lon_e7 } = fix.point;
     let bytes = [lat_e7, lon_e7].map(i32::to_le_bytes);
     (!fix.is_unplaced()).then(|| vehicle_hash(bytes.as_flattened()) as u32)
+}
+
+/// The same for a place at a time.
+fn dated_mark(fix: &Fix) -> u32 {
+    let bytes = [fix.time_ms, mark(fix).map_or(-1, i64::from)].map(i64::to_le_bytes);
+    vehicle_hash(bytes.as_flattened()) as u32
+}
+
+fn had_no_time(fix: &Fix) -> bool {
+    matches!(fix.alarms.dating(), Dating::Arrival | Dating::Bridge)
 }
 
 impl Repeats {
@@ -146,15 +152,17 @@ impl Repeats {
     /// Whether a row's delivery ID has come before. It notes a new one.
     fn is_delivered_again(&mut self, AlarmRow { fix, received_ms }: &AlarmRow) -> bool {
         let Some(id) = fix.alarms.delivery() else { return false };
-        let new =
-            Delivery { id: id.number(), place: mark(fix), day: (received_ms / DAY_MS) as u16 };
+        let undated = mark(fix);
+        let mark = if had_no_time(fix) { undated } else { Some(dated_mark(fix)) };
+        let new = Delivery { id: id.number(), mark, day: (received_ms / DAY_MS) as u16 };
         let kind = usize::from(!fix.alarms.each().any(is_press));
         let earliest_ms = self.presses.first_key_value().map(|it| it.0.0);
         // A time is weaker proof than an ID, so the other bridge's copy of such a row is judged by itself.
         let is_presumed_copy = fix.alarms.each().any(|alarm| self.was_relayed(alarm, fix));
         let known = &mut self.deliveries[kind];
         known.retain(|it| Millis::from(new.day.saturating_sub(it.day)) * DAY_MS <= MEMORY_MS);
-        if known.iter().any(|it| (it.id, it.place) == (new.id, new.place)) {
+        // A row that came without a time may come again with one. Two times are always two rows.
+        if known.iter().any(|it| it.id == new.id && [new.mark, undated].contains(&it.mark)) {
             return true;
         }
         // A long replay's first presses are known by their times, and must not push out the IDs of its last.
@@ -259,7 +267,7 @@ impl Repeats {
     fn add(&mut self, sent @ Sent { alarm, received_ms, .. }: Sent) {
         if !is_press(alarm) {
             self.heard_ms.insert(alarm, received_ms);
-        } else if sent.has_unset_clock() || sent.had_no_time() {
+        } else if sent.has_unset_clock() || had_no_time(&sent.fix) {
             // Its arrival may be the time of another press.
             return;
         }

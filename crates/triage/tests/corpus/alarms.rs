@@ -101,6 +101,21 @@ fn count(rows: impl IntoIterator<Item = (i64, Fix)>) -> u32 {
     run(&mut truck(0, rows), 3_000, true).last().unwrap().assessment.alarms()
 }
 
+#[test]
+fn presses_with_different_times_count_though_they_share_an_id_and_a_place() {
+    for (row, first_ms) in [(placed(0, "sos"), START_MS), (unplaced(0, "sos"), 946_684_800_000)] {
+        let press = |s: i64| sent(Fix { time_ms: first_ms + 1_000 * s, ..row }, 1);
+        assert_eq!(count([(100, press(90)), (101, press(91)), (400, press(90))]), 2);
+    }
+}
+
+/// A Kafka bridge that reads a record again, minutes later, gives it the broker's time.
+#[test]
+fn a_press_without_a_time_is_known_by_its_id_if_it_comes_again_with_one() {
+    let press = Fix::unplaced(Some(fix_at(100).time_ms), Alarms::SOS.dated_by(Dating::Arrival));
+    assert_eq!(count([(100, sent(press, 1)), (400, sent(unplaced(99, "sos"), 1))]), 1);
+}
+
 /// N671.
 #[test]
 fn presses_without_a_time_count_by_their_ids_though_they_arrive_in_one_millisecond() {
@@ -371,7 +386,9 @@ fn any_copies_that_a_sender_makes_leave_the_count_of_presses_unchanged() {
                 let [stuck, ahead, running, on_arrival] =
                     [0, 90_000, pressed_s, arrival_s].map(|s| fix_at(s).time_ms);
                 let time_ms = [stuck, ahead, running, on_arrival, 946_684_800_000][clock as usize];
-                rows.push((arrival_s, sent(Fix { time_ms, ..row(0, "sos") }, number)));
+                let dating = if clock == 3 { Dating::Arrival } else { Dating::Tracker };
+                let alarms = Alarms::SOS.dated_by(dating);
+                rows.push((arrival_s, sent(Fix { time_ms, alarms, ..row(0, "sos") }, number)));
             }
         }
         rows.sort_by_key(|it| it.0);
