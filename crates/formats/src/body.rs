@@ -202,7 +202,8 @@ pub fn encode(format: BodyFormat, fixes: &FixBatch) -> Vec<u8> {
     };
     let motion = fixes.iter().any(|(_, fix)| fix.speed_cms.or(fix.heading_cdeg).is_some());
     let alarm = fixes.iter().any(|(_, fix)| !fix.alarms.is_empty());
-    let (columns, mut body) = (Columns { received: false, motion, alarm }, Vec::new());
+    let accuracy = fixes.iter().any(|(_, fix)| fix.accuracy_m().is_some());
+    let (columns, mut body) = (Columns { received: false, motion, alarm, accuracy }, Vec::new());
     write::header(text, columns, &mut body);
     for (vehicle, fix) in fixes.iter() {
         write::row(text, columns, (vehicle, fix, 0), &mut body);

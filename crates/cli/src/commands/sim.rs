@@ -86,7 +86,7 @@ fn list_planted(world: &World, span_ms: Range<Millis>, all: bool, file: File) ->
 
 fn to_file(world: &World, span_ms: Range<Millis>, args: &Args) -> anyhow::Result<()> {
     let started = Instant::now();
-    let columns = Columns { received: true, ..Columns::default() };
+    let columns = Columns::RECEIVED;
     let outage = args.outage.outage(span_ms.start)?;
     let mut writer = Writer::create(&args.output, args.format, columns)?;
     let (made, to_write) = mpsc::sync_channel::<ReceivedBatch>(8);

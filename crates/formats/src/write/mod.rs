@@ -45,16 +45,21 @@ pub struct Columns {
     /// Speed and heading.
     pub motion: bool,
     pub alarm: bool,
+    /// Only the text formats can have it.
+    pub(crate) accuracy: bool,
 }
 
 impl Columns {
-    pub const ALL: Self = Self { received: true, motion: true, alarm: true };
+    /// Those of an export.
+    pub const ALL: Self = Self { received: true, motion: true, alarm: true, accuracy: false };
+    pub const RECEIVED: Self = Self { motion: false, alarm: false, ..Self::ALL };
 
     fn names(self) -> Vec<&'static str> {
         let mut names = vec!["vehicle", "time", "lat", "lon"];
         names.extend(self.received.then_some("received"));
         names.extend(["speed", "heading"].iter().filter(|_| self.motion));
         names.extend(self.alarm.then_some("alarm"));
+        names.extend(self.accuracy.then_some("accuracy"));
         names
     }
 }

@@ -75,6 +75,12 @@ pub(crate) fn row(
         }
         out.extend((!csv).then_some(b'"'));
     }
+    if columns.accuracy && (csv || fix.accuracy_m().is_some()) {
+        key(r#","accuracy":"#, out);
+        if let Some(accuracy_m) = fix.accuracy_m() {
+            out.extend_from_slice(itoa::Buffer::new().format(accuracy_m).as_bytes());
+        }
+    }
     out.extend_from_slice(if csv { b"\n" } else { b"}\n" });
 }
 

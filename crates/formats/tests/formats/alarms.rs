@@ -430,3 +430,42 @@ fn how_an_alarm_was_sent_survives_every_body_and_the_archive() {
     assert_eq!(Vec::from_iter(filed.iter().map(|it| (it.1, it.2))), track);
     assert_eq!(Vec::from_iter(filed.iter().map(|it| bits(it.1))), expected[..sent.len()]);
 }
+
+#[test]
+fn a_stated_accuracy_survives_every_body() {
+    use convoy_core::{Fix, FixBatch, Point};
+    let mut fixes = FixBatch::default();
+    for (time_ms, accuracy_m) in (NOON_MS..).zip([150, 0, 31, 200]) {
+        let mut fix = Fix::new(time_ms, Point::from_degrees(50.0, 8.0));
+        fix.state_accuracy(100 * accuracy_m);
+        fixes.push(b"a", &fix).unwrap();
+    }
+    for format in BodyFormat::ALL {
+        let body = convoy_formats::body::encode(format, &fixes);
+        let read = parse(format, &body, &Default::default()).unwrap();
+        let stated = Vec::from_iter(read.to_send().map(|it| it.1.accuracy_m()));
+        assert_eq!(stated, [Some(150), None, Some(31), Some(200)], "{format:?}");
+    }
+}
+
+#[test]
+fn a_binary_row_has_its_delivery_id_where_the_manual_says() {
+    let manual = include_str!("../../../../docs/files.md");
+    let number_after = |words: &str| -> u32 {
+        let (_, rest) = manual.split_once(words).unwrap();
+        rest.split(' ').next().unwrap().parse().unwrap()
+    };
+    let (backlog_bit, id_bit) = (number_after("the lowest. Bit "), number_after("bits from bit "));
+    for (id, is_old) in [(1, false), (2, true), (3, false), ((1 << 21) - 1, true)] {
+        let alarms = 1 << 1 | u64::from(is_old) << backlog_bit | u64::from(id) << id_bit;
+        let place = [500_000_000, 80_000_000].map(i32::to_le_bytes).concat();
+        let row = [&b"\x01a"[..], &NOON_MS.to_le_bytes()[..6], &[4], &place, &alarms.to_le_bytes()];
+        let body = [&b"CVFX\x01\x01\0\0\0"[..], &row.concat()].concat();
+        let read = parse(BodyFormat::Binary, &body, &Default::default()).unwrap();
+        let sent = read.to_send().next().unwrap().1.alarms;
+        let dating =
+            [convoy_core::Dating::Tracker, convoy_core::Dating::Backlog][usize::from(is_old)];
+        assert_eq!((sent, sent.dating()), (Alarms::SOS, dating));
+        assert_eq!(sent.delivery().map(|it| it.number()), Some(id));
+    }
+}
