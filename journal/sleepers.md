@@ -74,6 +74,8 @@ The tracks now wait as differences, in a few bytes a fix, and the same scenario 
 
 ## Last fixes that disagree
 
+[One definition of "inside"](inside-a-secure-zone.md) has since replaced `slept_in` and the limit of 300 m. The checks of the course remain.
+
 When only some of a sleeper's last fixes are in the yard, it is in one of two places, and no fix comes to tell which. So the guard now decides when it wakes (`Scene::slept_in`),
 with one more fix in hand. That needs no new state. It was inside unless it wakes at the place outside, had plainly driven off, or cannot have got in from where it stood.
 Only a real sleep counts: a tracker of 60 s is silent after every fix, and one wild fix would otherwise secure any truck that passes a yard.

@@ -22,3 +22,5 @@ The other way round, a truck stands in its yard, its last fix is thrown over 300
 A faster one's can: its last fixes lie on one line at one speed, which a reflection does not do.
 
 **A fix to try.** Take a last fix as sound if it is where the course of the earlier ones leads. For one inside the zone, that must not undo an arrival.
+
+**Later.** A last fix that is thrown up to 2 km no longer hides a theft, unless it lies straight ahead. [The price](../inside-a-secure-zone.md) is more false exits of slow trackers that fall silent as they leave.
