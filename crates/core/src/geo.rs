@@ -52,7 +52,7 @@ pub fn wrap_lon(lon_e7: i64) -> i64 {
     if (-HALF..HALF).contains(&lon_e7) {
         lon_e7
     } else {
-        (lon_e7 + HALF).rem_euclid(2 * HALF) - HALF
+        lon_e7.saturating_add(HALF).rem_euclid(2 * HALF) - HALF
     }
 }
 
@@ -78,11 +78,14 @@ impl Point {
         [east_e7 * cos_lat((from + to) * 0.5) * METRES_PER_E7, (to - from) * METRES_PER_E7]
     }
 
-    /// The place so many metres east and north of here, for short steps.
+    /// The place so many metres east and north of here, for short steps. A longer one, which a wild
+    /// fix can ask for, ends at the pole.
     pub fn moved_m(self, [east, north]: [f64; 2]) -> Self {
+        const POLE_E7: i32 = 900_000_000;
         let east_e7 = east / (cos_lat(f64::from(self.lat_e7)) * METRES_PER_E7);
-        let lon_e7 = wrap_lon(i64::from(self.lon_e7) + east_e7 as i64) as i32;
-        Self { lat_e7: self.lat_e7 + (north / METRES_PER_E7) as i32, lon_e7 }
+        let lon_e7 = wrap_lon(i64::from(self.lon_e7).saturating_add(east_e7 as i64));
+        let lat_e7 = self.lat_e7.saturating_add((north / METRES_PER_E7) as i32);
+        Self { lat_e7: lat_e7.clamp(-POLE_E7, POLE_E7), lon_e7: lon_e7 as i32 }
     }
 
     /// Metres to the nearest place on a leg, which is straight in longitude and latitude.
@@ -111,5 +114,21 @@ impl Point {
     #[inline]
     pub fn distance_m(self, other: Self) -> f64 {
         self.distance_m2(other).sqrt()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_of_any_length_ends_on_the_globe() {
+        for metres in [1e7, 3e7, 1e30, f64::INFINITY] {
+            for sign in [-1.0, 1.0] {
+                let moved = Point::from_degrees(80.0 * sign, 179.0).moved_m([metres * sign; 2]);
+                assert_eq!(moved.lat(), 90.0 * sign);
+                assert!(moved.lon().abs() <= 180.0);
+            }
+        }
     }
 }

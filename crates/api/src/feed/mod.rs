@@ -138,7 +138,10 @@ pub async fn get(
     if !(0.0..=WAIT_S_MAX).contains(&wait_s) {
         return Err(ApiError::bad_request(format!("wait is {wait_s}; allowed: 0 to {WAIT_S_MAX}")));
     }
-    let start = text("last-event-id").filter(|id| !id.is_empty()).or(query.after.as_deref());
+    // Both are checked, or a bad `after` would show only when a client first comes without the header.
+    let after = query.after.as_deref().map(Start::parse).transpose()?;
+    let resumed = text("last-event-id").filter(|id| !id.is_empty()).map(Start::parse).transpose()?;
+    let limit = page_limit(query.limit, 10_000, 100_000)?;
     let vehicle = query.vehicle.as_deref().map(vehicle_id).transpose()?.map(|id| Name::of(&id));
     let (mut types, kinds) = (query.r#type.map(|it| it.0), query.kind.map(|it| it.0));
     if query.warnings == Some(true) {
@@ -157,13 +160,13 @@ pub async fn get(
     let source = api.feed.sources.get(&(triage, caller.tenant.is_some()));
     let source = source.ok_or_else(|| ApiError::bad_request("this node has no triage"))?;
     let first_step = async {
-        let (cursor, known_published) = match start {
+        let (cursor, known_published) = match resumed.or(after) {
             None => (None, None),
-            Some("now") => {
+            Some(Start::Now) => {
                 let published = api.service.published().await?;
                 (Some(Cursor::after_slice(published)), Some(published))
             }
-            Some(cursor) => (Some(cursor.parse().map_err(ApiError::bad_request)?), None),
+            Some(Start::After(cursor)) => (Some(cursor), None),
         };
         let mut reader = Reader {
             source: source.clone(),
@@ -172,7 +175,7 @@ pub async fn get(
             framing: if streams { Framing::Stream } else { Framing::Array },
             selection,
             filter,
-            limit: page_limit(query.limit, 10_000, 100_000)?,
+            limit,
             cursor,
             known_published,
             unsent: VecDeque::new(),
@@ -192,6 +195,21 @@ pub async fn get(
     let compresses =
         text("accept-encoding") == Some(ZSTD) && reader.filter.is_none() && !wanted.filters();
     Ok(json_page(&progress, reader, compresses.then(|| api.feed.compression.clone())))
+}
+
+/// Where a reader asks to begin.
+enum Start {
+    Now,
+    After(Cursor),
+}
+
+impl Start {
+    fn parse(text: &str) -> Result<Self, ApiError> {
+        match text {
+            "now" => Ok(Self::Now),
+            cursor => cursor.parse().map(Self::After).map_err(ApiError::bad_request),
+        }
+    }
 }
 
 /// One step's events, between two pieces of text.

@@ -219,6 +219,17 @@ async fn a_node_that_is_behind_leaves_the_cursor_alone() {
 }
 
 #[tokio::test]
+async fn a_bad_cursor_is_refused_although_the_other_one_is_good() {
+    let node = Node::open().await;
+    for accept in ["application/json", "text/event-stream"] {
+        for (after, last_id) in [("garbage", "0"), ("0", "garbage")] {
+            let request = node.get(&format!("/v1/alerts?after={after}")).header("accept", accept);
+            assert_eq!(status(request.header("last-event-id", last_id)).await, 400);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_stream_resumes_after_its_last_event_id_and_ends_with_the_server() {
     let node = Node::open().await;
     story(&node);
