@@ -8,4 +8,4 @@ State: open. No fix has been built.
 
 **Cause.** `HalfClose` measures `GAP_MAX` by when it reads the input's end, and not by when that came.
 
-**Expected failure.** `tests/known-bugs/open/N481-*.py`.
+**Expected failure.** `open_n481_*`, on a paused clock. `tests/known-bugs/stress/N481-*.py` shows it on a real node, but by a race.

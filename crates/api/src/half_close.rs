@@ -147,6 +147,13 @@ mod tests {
         assert!(is_hang_up([none, long, none]).await);
     }
 
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "N481")]
+    async fn open_n481_an_end_that_came_at_once_is_held_back_although_the_node_paused() {
+        let (none, long) = (Duration::ZERO, 2 * GAP_MAX);
+        assert!(!is_hang_up([none, none, long]).await, "N481: it is taken for a hang-up");
+    }
+
     /// A stream that ends as TLS does without a `close_notify`.
     struct Cut;
 

@@ -30,6 +30,8 @@ pub struct Args {
     shim: PathBuf,
     #[arg(long)]
     folder: PathBuf,
+    #[arg(long, value_delimiter = ',')]
+    held_cores: Vec<usize>,
 }
 
 /// What a player prints, as JSON.
@@ -83,7 +85,12 @@ pub fn run(args: Args, convoy: PathBuf) -> Result<()> {
 }
 
 async fn play(scenario: &Scenario, args: &Args, convoy: PathBuf) -> Result<Verdict> {
-    let site = Site { convoy, shim: args.shim.clone(), first_port: args.port };
+    let site = Site {
+        convoy,
+        shim: args.shim.clone(),
+        first_port: args.port,
+        held_cores: args.held_cores.clone(),
+    };
     let seed = xxh3_64_with_seed(scenario.name.as_bytes(), args.seed);
     let mut lab = Lab::open(site, scenario.shape, &args.folder, seed).await?;
     sleep(WARM_UP).await;

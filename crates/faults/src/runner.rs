@@ -1,10 +1,13 @@
-//! `convoy-faults run`: plays scenarios side by side, each on a cluster of its own.
+//! `convoy-faults run`: plays scenarios side by side, each on a cluster and cores of its own.
+//!
+//! It deals out the cores that it may use, so `taskset` limits how many play at once.
 
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 use tokio::task::JoinSet;
@@ -26,14 +29,8 @@ pub struct Args {
     list: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// How many scenarios to run at once [default: two for every three cores]
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
-    jobs: Option<u16>,
-    /// Also fail the scenarios of overload if they were slow
-    #[arg(long)]
-    timed: bool,
     /// Fail no scenario for being slow, which a busy machine can cause
-    #[arg(long, conflicts_with = "timed")]
+    #[arg(long)]
     untimed: bool,
     /// The first of the loopback ports to use, four a scenario
     #[arg(long, default_value_t = 22_100)]
@@ -46,40 +43,52 @@ pub struct Args {
     keep: bool,
 }
 
-impl Args {
-    /// A scenario of overload holds its nodes to a few cores, so any other work there makes it slow.
-    fn judges_time(&self, scenario: &Scenario) -> bool {
-        self.timed || (!self.untimed && scenario.shape.cores.is_empty())
-    }
+/// Decides when each scenario starts, and on which cores.
+struct Queue {
+    waiting: VecDeque<Scenario>,
+    free: Vec<usize>,
+    all_cores: usize,
 }
 
-/// Decides when each scenario starts.
-struct Queue {
-    waiting: Vec<Scenario>,
-    playing: Vec<Arc<Scenario>>,
-    jobs: usize,
+/// A scenario with its cores.
+struct Turn {
+    scenario: Scenario,
+    cores: Vec<usize>,
 }
 
 impl Queue {
-    fn new(waiting: Vec<Scenario>, jobs: usize) -> Self {
-        Self { waiting, playing: Vec::new(), jobs }
+    fn new(waiting: Vec<Scenario>, cores: Vec<usize>) -> Self {
+        Self { waiting: waiting.into(), all_cores: cores.len(), free: cores }
     }
 
-    /// Others pass one that waits for its cores, but not one that waits for room, or it would starve.
-    fn start_next(&mut self) -> Option<Arc<Scenario>> {
-        let has_cores = |it: &Scenario| !self.playing.iter().any(|other| it.shares_a_core(other));
-        let next = self.waiting.iter().position(has_cores)?;
-        let taken: usize = self.playing.iter().map(|it| it.weight()).sum();
-        if taken + self.waiting[next].weight().min(self.jobs) > self.jobs {
-            return None;
-        }
-        self.playing.push(Arc::new(self.waiting.remove(next)));
-        self.playing.last().cloned()
+    /// None passes one that waits for its cores, or that would starve.
+    fn start_next(&mut self) -> Option<Turn> {
+        let wanted = self.waiting.front()?.cores().min(self.all_cores);
+        let cores = self.free.split_off(self.free.len().checked_sub(wanted)?);
+        Some(Turn { scenario: self.waiting.pop_front()?, cores })
     }
 
-    fn end(&mut self, scenario: &Scenario) {
-        self.playing.retain(|it| it.name != scenario.name);
+    fn end(&mut self, turn: Turn) {
+        self.free.extend(turn.cores);
     }
+}
+
+impl Turn {
+    /// The player's process. It keeps off the cores that its nodes are held to, if there are others.
+    fn player(&self) -> Result<Command> {
+        let list = |cores: &[usize]| Vec::from_iter(cores.iter().map(usize::to_string)).join(",");
+        let (held, others) = self.cores.split_at(self.scenario.held_cores().min(self.cores.len()));
+        let mut player = Command::new("taskset");
+        player.args(["--cpu-list", &list(if others.is_empty() { held } else { others })]);
+        player.arg(std::env::current_exe()?).args(["play", &self.scenario.name]);
+        player.args(held.iter().map(|core| format!("--held-cores={core}")));
+        Ok(player)
+    }
+}
+
+fn allowed_cores() -> Result<Vec<usize>> {
+    let allowed = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect())
 }
 
 /// Returns whether every scenario passed.
@@ -100,38 +109,34 @@ pub async fn run(args: Args, convoy: &Path) -> Result<bool> {
     let scratch = args.scratch.canonicalize()?;
     let tools = tempfile::tempdir_in(&scratch)?;
     let shim = shim::build(tools.path())?;
-    // A scenario takes about a core, and must not be short of it.
-    let jobs = args
-        .jobs
-        .map_or((2 * std::thread::available_parallelism()?.get()).div_ceil(3), usize::from);
-    let mut queue = Queue::new(chosen, jobs);
+    let mut queue = Queue::new(chosen, allowed_cores()?);
     let (mut playing, mut outcomes, mut port) = (JoinSet::new(), Vec::new(), args.port);
     let mut margins = Vec::new();
     loop {
-        let Some(scenario) = queue.start_next() else {
+        let Some(turn) = queue.start_next() else {
             let Some(ended) = playing.join_next().await else { break };
-            let (scenario, (failure, used)): (Arc<Scenario>, (_, Vec<Margin>)) = ended?;
-            queue.end(&scenario);
+            let (turn, (failure, used)): (Turn, (_, Vec<Margin>)) = ended?;
             outcomes.push(failure);
             let nearest = used.into_iter().max_by_key(Margin::percent_used);
-            margins.extend(nearest.map(|it| (scenario.name.clone(), it)));
+            margins.extend(nearest.map(|it| (turn.scenario.name.clone(), it)));
+            queue.end(turn);
             continue;
         };
-        let name = &scenario.name;
-        if scenario.shape.small_disks && !SmallDisk::is_allowed(&tools.path().join("disk")).await {
+        let Scenario { name, shape, .. } = &turn.scenario;
+        if shape.small_disks && !SmallDisk::is_allowed(&tools.path().join("disk")).await {
             println!("{name} SKIPPED: this machine allows no mount in a user namespace");
-            queue.end(&scenario);
+            queue.end(turn);
             continue;
         }
         let folder = TempDir::with_prefix_in(format!("{name}-"), &scratch)?;
-        let mut player = Command::new(std::env::current_exe()?);
-        player.args(["play", name, &format!("--seed={}", args.seed), &format!("--port={port}")]);
+        let mut player = turn.player()?;
+        player.args([format!("--seed={}", args.seed), format!("--port={port}")]);
         player.arg("--convoy").arg(convoy.canonicalize()?).arg("--shim").arg(&shim);
         let player = player.arg("--folder").arg(folder.path()).stdout(Stdio::piped()).spawn()?;
         let args = args.clone();
         playing.spawn(async move {
-            let reported = report(&scenario, player, folder, &args).await;
-            (scenario, reported)
+            let reported = report(&turn.scenario, player, folder, &args).await;
+            (turn, reported)
         });
         port += machine::PORTS;
     }
@@ -153,7 +158,7 @@ async fn report(
 ) -> (Option<Failure>, Vec<Margin>) {
     let started = Instant::now();
     let outcome = Outcome::of(player).await.unwrap_or_else(|error| Outcome::wrecked(&error));
-    let passed = outcome.is_clean || (outcome.is_right && !args.judges_time(scenario));
+    let passed = outcome.is_clean || (outcome.is_right && args.untimed);
     let mut text = format!(
         "{} (seed {}, {:.0?}) {}",
         scenario.name,
@@ -173,30 +178,25 @@ async fn report(
 
 #[cfg(test)]
 mod tests {
-    use clap::{Args as _, FromArgMatches};
+    use std::collections::BTreeSet;
 
     use super::*;
 
     #[test]
-    fn every_scenario_starts_and_one_that_waits_for_its_cores_holds_up_no_other() {
-        let (mut queue, mut order) = (Queue::new(scenarios::all(), 14), Vec::new());
-        loop {
-            order.extend(std::iter::from_fn(|| queue.start_next()).map(|it| it.name.clone()));
-            let plays = |name| queue.playing.iter().any(|it| it.name == name);
-            assert!(!(plays("burst") && plays("overload")));
-            assert!(queue.playing.iter().map(|it| it.weight().min(14)).sum::<usize>() <= 14);
-            let Some(oldest) = queue.playing.first().cloned() else { break };
-            queue.end(&oldest);
+    fn every_scenario_starts_and_no_two_share_a_core() {
+        for cores in [1, 2, 24] {
+            let mut queue = Queue::new(scenarios::all(), (0..cores).collect());
+            let (mut playing, mut ended) = (VecDeque::new(), 0);
+            loop {
+                playing.extend(std::iter::from_fn(|| queue.start_next()));
+                let taken = Vec::from_iter(playing.iter().flat_map(|it| it.cores.clone()));
+                assert_eq!(BTreeSet::from_iter(&taken).len(), taken.len());
+                let Some(oldest) = playing.pop_front() else { break };
+                assert_eq!(oldest.cores.len(), oldest.scenario.cores().min(cores));
+                queue.end(oldest);
+                ended += 1;
+            }
+            assert_eq!(ended, scenarios::all().len());
         }
-        let place = |name| order.iter().position(|it| it == name).unwrap();
-        assert!(order.len() == scenarios::all().len() && place("swamped") < place("overload"));
-    }
-
-    #[test]
-    fn only_the_scenarios_of_overload_may_be_slow() {
-        let given = Args::augment_args(clap::Command::new("run")).get_matches_from(["run"]);
-        let (args, all) = (Args::from_arg_matches(&given).unwrap(), scenarios::all());
-        let spared = all.iter().filter(|it| !args.judges_time(it)).map(|it| &it.name);
-        assert_eq!(Vec::from_iter(spared), ["burst", "overload", "swamped"]);
     }
 }

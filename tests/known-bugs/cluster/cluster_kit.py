@@ -9,6 +9,7 @@ import subprocess, sys, tempfile, threading, time
 
 sys.dont_write_bytecode = True
 os.environ.setdefault("CONVOY_AUTO_INIT", "true")
+random.seed(int(os.environ.get("SEED", "1")))
 CONVOY = os.environ.get("CONVOY", "target/release/convoy")
 CONTROL = "--control" in sys.argv
 T0 = time.time()

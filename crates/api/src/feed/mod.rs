@@ -140,7 +140,8 @@ pub async fn get(
     }
     // Both are checked, or a bad `after` would show only when a client first comes without the header.
     let after = query.after.as_deref().map(Start::parse).transpose()?;
-    let resumed = text("last-event-id").filter(|id| !id.is_empty()).map(Start::parse).transpose()?;
+    let resumed =
+        text("last-event-id").filter(|id| !id.is_empty()).map(Start::parse).transpose()?;
     let limit = page_limit(query.limit, 10_000, 100_000)?;
     let vehicle = query.vehicle.as_deref().map(vehicle_id).transpose()?.map(|id| Name::of(&id));
     let (mut types, kinds) = (query.r#type.map(|it| it.0), query.kind.map(|it| it.0));

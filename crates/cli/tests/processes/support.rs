@@ -16,7 +16,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// A cluster uses a few ports from its first, and a few from 50 higher.
 const BLOCK_PORTS: u16 = 60;
-const CORES_A_SITE: usize = 6;
+const CORES_A_SITE: usize = 3;
 /// Only there to stop a broken test from hanging.
 const PATIENCE: Duration = Duration::from_secs(120);
 

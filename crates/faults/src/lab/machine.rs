@@ -47,7 +47,8 @@ impl Machine {
 
         let mut launcher = small_disk.as_ref().map_or(Vec::new(), SmallDisk::launcher);
         if let Some(&rank) = shape.cores.iter().cycle().nth(number) {
-            launcher.extend(["taskset".into(), "--cpu-list".into(), core(rank)?.to_string()]);
+            let core = site.held_cores[rank % site.held_cores.len()];
+            launcher.extend(["taskset".into(), "--cpu-list".into(), core.to_string()]);
         }
         launcher.push(site.convoy.display().to_string());
         let mut command = Command::new(&launcher[0]);
@@ -167,15 +168,4 @@ impl Machine {
 fn process_field(process: &str, name: &str) -> Option<String> {
     let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;
     status.lines().find_map(|line| Some(line.strip_prefix(name)?.trim().into()))
-}
-
-/// One of the cores that this process may use, counted from the last, and round again if they are few.
-fn core(rank: usize) -> Result<usize> {
-    let list = process_field("self", "Cpus_allowed_list:").context("no list of cores")?;
-    let mut allowed = Vec::new();
-    for range in list.split(',') {
-        let (first, last) = range.split_once('-').unwrap_or((range, range));
-        allowed.extend(first.parse::<usize>()?..=last.parse()?);
-    }
-    allowed.into_iter().rev().cycle().nth(rank).context("no cores")
 }

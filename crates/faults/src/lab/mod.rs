@@ -49,6 +49,8 @@ pub struct Site {
     pub convoy: PathBuf,
     pub shim: PathBuf,
     pub first_port: u16,
+    /// The cores that `Shape::cores` counts.
+    pub held_cores: Vec<usize>,
 }
 
 impl Site {
@@ -111,7 +113,7 @@ pub struct Lab {
 impl Lab {
     /// Founds a cluster, and starts the load.
     pub async fn open(site: Site, shape: Shape, folder: &Path, seed: u64) -> Result<Self> {
-        let network = proxy::Network { distances: site.distances(&shape), ..Default::default() };
+        let network = proxy::Network::new(site.distances(&shape), seed);
         let (network, mut proxies) = (watch::Sender::new(network), Vec::new());
         let mut machines = Vec::new();
         for number in 0..shape.nodes + shape.spares {

@@ -29,13 +29,21 @@ const WINDOW_BYTES: usize = 4 << 20;
 /// From, and to.
 pub type Direction = (IpAddr, IpAddr);
 
-#[derive(Default)]
 pub struct Network {
     pub blocked: Vec<Direction>,
     /// The delay of a healthy direction, where it has any.
     pub distances: HashMap<Direction, Duration>,
     /// The senders that are slow.
     pub uplinks: HashMap<IpAddr, Arc<Uplink>>,
+    /// Jitter and loss are drawn from it.
+    dice: Mutex<StdRng>,
+}
+
+impl Network {
+    pub fn new(distances: HashMap<Direction, Duration>, seed: u64) -> Self {
+        let dice = Mutex::new(StdRng::seed_from_u64(seed));
+        Self { blocked: Vec::new(), distances, uplinks: HashMap::new(), dice }
+    }
 }
 
 /// What happens to all that one node sends.
@@ -136,7 +144,9 @@ async fn send(
             {
                 sleep_until(left).await;
             }
-            let slowness = uplink.as_ref().map(|uplink| uplink.travel_time(&mut rand::rng()));
+            let slowness = uplink
+                .as_ref()
+                .map(|uplink| uplink.travel_time(&mut *network.borrow().dice.lock()));
             let takes = distance.unwrap_or_default() + slowness.unwrap_or_default();
             let segment = Segment {
                 bytes: bytes.into(),

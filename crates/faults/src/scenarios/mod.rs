@@ -35,14 +35,20 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    /// About how many ordinary scenarios' CPU it takes.
-    pub fn weight(&self) -> usize {
-        if self.shape.cores.is_empty() { self.shape.nodes / 3 } else { self.shape.nodes.min(6) }
+    /// How many cores its nodes are held to, if they are.
+    pub fn held_cores(&self) -> usize {
+        self.shape.cores.iter().max().map_or(0, |rank| rank + 1)
     }
 
-    /// Whether both hold nodes to the same core.
-    pub fn shares_a_core(&self, other: &Self) -> bool {
-        self.shape.cores.iter().any(|core| other.shape.cores.contains(core))
+    /// How many cores it gets to itself: about twice what it takes, so that it is never short.
+    pub fn cores(&self) -> usize {
+        /// For the senders of a flood.
+        const FLOOD_CORES: usize = 3;
+        match self.held_cores() {
+            _ if self.shape.is_large => usize::MAX,
+            0 => self.shape.nodes / 3 + 1,
+            held => held + FLOOD_CORES,
+        }
     }
 }
 

@@ -14,10 +14,10 @@ use crate::lab::{Lab, Shape};
 use crate::promise::Promise;
 use crate::record::answer::Said;
 
-/// Three nodes on one core, which the other overloads leave free.
+/// Three nodes on one core.
 pub const SHAPE: Shape = Shape {
     flags: &["--cores=1", "--memory=512MiB", "--lateness-ms=10000", "--duration-ms=20000"],
-    cores: &[3],
+    cores: &[0],
     can_lose_power: true,
     ..burst::SHAPE
 };

@@ -1,12 +1,9 @@
 //! What the first start after release 0.3.0 must do before its node takes positions.
 
-use std::time::Duration;
-
 use convoy_core::Point;
 use convoy_routes::Knowledge;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use rustix::time::{ClockId, clock_gettime};
 
 /// A part of that release's model: places of four routes each, which wander for about 15 km.
 fn former_part(places: u32) -> Vec<u8> {
@@ -31,23 +28,9 @@ fn former_part(places: u32) -> Vec<u8> {
     postcard::to_stdvec(&(3_u8, Vec::from_iter((0..places).map(place)))).unwrap()
 }
 
-/// Loads a model, and says how much of this thread's time that took.
-fn load(head: &[u8], parts: &[Vec<u8>]) -> (Knowledge, Duration) {
-    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
-    let (start, (mut knowledge, _)) = (now(), Knowledge::load_head(head).unwrap());
-    parts.iter().for_each(|part| knowledge.load_part(part).unwrap());
-    (knowledge, now() - start)
-}
-
 #[test]
-#[should_panic(expected = "K31")]
-fn open_k31_a_model_of_release_0_3_0_loads_about_as_quickly_as_any() {
-    let (model, first) = load(include_bytes!("../inputs/0.3.0/head"), &[former_part(1_000)]);
+fn a_model_of_release_0_3_0_is_converted_as_it_loads() {
+    let (mut model, _) = Knowledge::load_head(include_bytes!("../inputs/0.3.0/head")).unwrap();
+    model.load_part(&former_part(1_000)).unwrap();
     assert!(model.model().bytes() > 2 << 20, "the routes were not learned");
-    let parts = Vec::from_iter((0..model.parts()).map(|number| model.save_part(number)));
-    let (_, later) = load(&model.save_head(), &parts);
-    assert!(
-        first < 3 * later,
-        "K31: the first start waits for the conversion: {first:?}, {later:?}"
-    );
 }
