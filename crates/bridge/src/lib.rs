@@ -3,6 +3,9 @@
 //! The broker is the bridge's queue. It is told that a message is done only once that is durable. So if
 //! the bridge or its connection dies, the rest comes again, and sending a fix twice is harmless.
 
+// A write to standard error could block or panic.
+#![deny(clippy::print_stderr)]
+
 mod address;
 mod kafka;
 mod mqtt;
@@ -57,7 +60,7 @@ pub async fn run(options: BridgeOptions, cluster: Client, stop: impl Future) -> 
                 ensure!(options.kafka.group.is_none(), "--group needs a kafka:// broker");
                 let bridge = mqtt::Bridge::new(options, &url, cluster)?;
                 let ended = stopping.run_until_cancelled(bridge.run(&url)).await;
-                eprintln!("{}", bridge.summary());
+                tracing::info!("{}", bridge.summary());
                 ended.transpose().map(drop)
             }
         }
@@ -92,7 +95,7 @@ async fn settle(
         } else if Instant::now() >= complain_at {
             complain_at = Instant::now() + COMPLAIN_EVERY;
             let cause = tally.hindrance().unwrap_or_else(|| "no answer yet".into());
-            eprintln!("waiting for the cluster: {cause}");
+            tracing::info!("waiting for the cluster: {cause}");
         }
     }
 }

@@ -9,6 +9,7 @@ mod detection;
 mod history_store;
 mod key_folder;
 mod local_cluster;
+mod log;
 mod node_feeds;
 mod process;
 mod route_checkpoint;
@@ -31,14 +32,16 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    match Cli::parse().command.run() {
+    let code = match Cli::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if reader_has_gone(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("convoy: {error:#}");
+            log::say(&format!("convoy: {error:#}"));
             ExitCode::FAILURE
         }
-    }
+    };
+    log::flush();
+    code
 }
 
 /// Whether standard output was closed early, as by `| head`.

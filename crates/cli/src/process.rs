@@ -1,33 +1,15 @@
-//! What a long-running process needs from the operating system: logs, signals, limits, threads.
+//! What a long-running process needs from the operating system: signals, limits, threads.
 
-use std::io::{self, IsTerminal};
+use std::io;
 
-use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tracing_subscriber::EnvFilter;
-
-use crate::config::LogFormat;
 
 const HTTP_THREAD_NAME: &str = "http";
 const OWN_FILES_MIN: usize = 512;
 /// Calls and requests are light; the heavy work has threads of its own.
 const RUNTIME_THREADS_MAX: usize = 8;
-
-pub fn start_logging(filter: &str, format: LogFormat) -> Result<()> {
-    let parsed = EnvFilter::try_new(filter);
-    let logs = tracing_subscriber::fmt()
-        .with_env_filter(parsed.with_context(|| format!("--log {filter}"))?)
-        .with_writer(io::stderr)
-        // Its report of a failed write would panic, and a full disk must not stop the node.
-        .log_internal_errors(false);
-    match format {
-        LogFormat::Text => logs.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => logs.json().flatten_event(true).init(),
-    }
-    Ok(())
-}
 
 /// Makes a panic stop the process, unless it only concerns one HTTP request. A node that has lost
 /// one of its tasks would answer pings for ever; its peers make up for a dead one at once.
@@ -36,6 +18,7 @@ pub fn exit_on_panic() {
         let backtrace = std::backtrace::Backtrace::capture();
         tracing::error!(%panic, %backtrace, "panicked");
         if std::thread::current().name() != Some(HTTP_THREAD_NAME) {
+            crate::log::flush();
             std::process::exit(101);
         }
     }));

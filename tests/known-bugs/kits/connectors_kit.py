@@ -89,6 +89,7 @@ class Partition:
 
 class Group:
     def __init__(self):
+        self.epochs = {}
         self.state, self.generation, self.leader = "stable", 0, None
         self.members, self.offsets, self.assigned = {}, {}, {}
 
@@ -150,6 +151,17 @@ class Kafka:
                 for group in self.groups.values():
                     for member in group.members.values():
                         member["heard"] = time.time()
+
+        self.call(work)
+
+    def cut_back(self, topic, number, end):
+        """Leaves a partition only its batches before `end`, as when a replica that is behind is elected."""
+
+        async def work():
+            it = self.topics[topic][number]
+            kept = bisect.bisect_right(it.ends, end)
+            del it.batches[kept:], it.ends[kept:]
+            it.end = it.ends[-1] if it.ends else 0
 
         self.call(work)
 
@@ -345,13 +357,14 @@ class Kafka:
         asked = r.topics(lambda: (*r("iqi"), r.text()))
         if not error:
             group.offsets.update({(topic, it[0]): it[1] for topic, parts in asked for it in parts})
+            group.epochs.update({(topic, it[0]): it[2] for topic, parts in asked for it in parts})
         return P("i", 0) + A(S(topic) + A(P("ih", it[0], error) for it in parts) for topic, parts in asked)
 
     async def api9(self, i, version, r):  # OffsetFetch
         group, asked = self.groups.setdefault(r.text(), Group()), r.topics(lambda: r("i"))
         if i != self.coordinator:
             return P("iih", 0, 0, 16)
-        one = lambda topic, it: P("iqi", it, group.offsets.get((topic, it), -1), -1) + S("") + P("h", 0)
+        one = lambda *key: P("iqi", key[1], group.offsets.get(key, -1), group.epochs.get(key, -1)) + S("") + P("h", 0)
         return P("i", 0) + A(S(topic) + A(one(topic, it) for it in parts) for topic, parts in asked) + P("h", 0)
 
 

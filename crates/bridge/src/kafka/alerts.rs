@@ -76,7 +76,7 @@ async fn copy(
     let slice = committed.into_values().find(|it| *it > 0);
     let (cursor, partition) = (slice.map(Cursor::after_slice), TopicPartition::new(topic, 0));
     let after = cursor.map_or(String::new(), |cursor| format!(", after {cursor}"));
-    eprintln!("writing alerts to {topic}{after}");
+    tracing::info!("writing alerts to {topic}{after}");
     let start = cursor.map_or(first, Start::After);
     let (mut query, mut patience) =
         (AlertQuery { start, triage: true, ..AlertQuery::default() }, Patience::default());
@@ -97,10 +97,10 @@ async fn next_page(cluster: &Client, query: &mut AlertQuery) -> Result<AlertPage
             Err(error) => error,
         };
         if error.is_retryable() {
-            eprintln!("waiting for the cluster's alerts: {error}");
+            tracing::info!("waiting for the cluster's alerts: {error}");
             sleep(RECONNECT_PAUSE).await;
         } else if let Some(start) = way_on(&error).filter(|it| *it != query.start) {
-            eprintln!("passing over alerts that are lost: {error}");
+            tracing::info!("passing over alerts that are lost: {error}");
             query.start = start;
         } else {
             return Err(error).context("cannot read the alerts");

@@ -70,7 +70,10 @@ pub async fn overtake(
             _ => found,
         };
         (end - start > GAP_RECORDS_MIN).then_some(())?;
-        eprintln!("reading {} old records of {topic}/{number} beside the new ones", end - start);
+        tracing::info!(
+            "reading {} old records of {topic}/{number} beside the new ones",
+            end - start
+        );
         note_gap(&(topic.as_str().into(), number), start..end);
         consumer.seek(&topic, number, end).await.ok()
     };

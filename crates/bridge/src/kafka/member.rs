@@ -18,6 +18,7 @@ use krafka::consumer::{Consumer, ConsumerRecord, TopicPartition};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::offsets::Partition;
 use super::stalls::Stalls;
 use super::{LAYOUT_AGE_MAX, LAYOUT_MEMORY, Patience, REQUEST_TIME_MAX, persist, reader};
 use crate::RECONNECT_PAUSE;
@@ -59,18 +60,26 @@ impl Member {
     pub async fn attend(&self, topics: &[String]) -> Result<Infallible> {
         tokio::select! {
             ended = self.join_and_rejoin(topics) => ended,
-            never = self.stalls.watch(|| self.consumer()) => Ok(never),
+            never = self.stalls.watch(&self.kafka, || self.consumer()) => Ok(never),
         }
     }
 
     pub async fn poll(&self, wait: Duration) -> krafka::Result<Vec<ConsumerRecord>> {
         let consumer = self.consumer();
         self.stalls.revive(&consumer).await;
-        tokio::select! {
+        let records = tokio::select! {
             biased;
-            () = self.changed.notified() => Ok(Vec::new()),
-            records = consumer.poll(wait) => records,
-        }
+            () = self.changed.notified() => Vec::new(),
+            records = consumer.poll(wait) => records?,
+        };
+        self.stalls.note_epochs(&records);
+        self.stalls.forget_epochs(self.ownership().await);
+        Ok(records)
+    }
+
+    pub async fn ownership(&self) -> impl Fn(&Partition) -> bool + use<> {
+        let own = self.consumer().assignment().await;
+        move |(topic, number)| own.get(&**topic).is_some_and(|it| it.contains(number))
     }
 
     /// The group's offsets, where it has any. A consumer would take a partition's error for none.
@@ -104,10 +113,10 @@ impl Member {
             persist(async || consumer.subscribe(topics).await).await?;
             tokio::select! {
                 cause = self.follow(&consumer, topics, known) => {
-                    eprintln!("joining {} again, as {cause}", self.group);
+                    tracing::info!("joining {} again, as {cause}", self.group);
                 }
                 _ = is_fit.wait_for(|it| !it) => {
-                    eprintln!("leaving {} until a node can serve this bridge", self.group);
+                    tracing::info!("leaving {} until a node can serve this bridge", self.group);
                 }
             }
             let next = reader(self.kafka.consumer(&self.group)).await?;

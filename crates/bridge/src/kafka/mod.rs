@@ -153,7 +153,7 @@ pub(crate) async fn run(
     else {
         return Ok(());
     };
-    eprintln!("connected to Kafka");
+    tracing::info!("connected to Kafka");
 
     let (answered, receipts) = tokio::sync::mpsc::unbounded_channel();
     let observe = move |receipt| _ = answered.send(receipt);
@@ -178,7 +178,7 @@ pub(crate) async fn run(
     let ended = stop.run_until_cancelled(all).await;
     tokio::join!(reader.leave(), writer.leave());
     if let Some(tally) = sender.map(|it| it.tally()) {
-        eprintln!("{}", crate::summary(&tally, recorder.count() + tally.kept));
+        tracing::info!("{}", crate::summary(&tally, recorder.count() + tally.kept));
     }
     ended.transpose().map(drop)
 }
@@ -265,7 +265,7 @@ impl Patience {
     fn complain(&mut self, fault: impl std::fmt::Display) {
         if self.complained_at.is_none_or(|at| at.elapsed() >= COMPLAIN_EVERY) {
             self.complained_at = Some(Instant::now());
-            eprintln!("waiting for Kafka: {fault}");
+            tracing::info!("waiting for Kafka: {fault}");
         }
     }
 }

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::dating::Dating;
 use super::member::Member;
-use super::offsets::{Offsets, Partition};
+use super::offsets::{Offsets, Partition, Place};
 use super::{Patience, REQUEST_TIME_MAX, backlog, producer, publish};
 use crate::payload::Read;
 use crate::record::{Line, Recorder, is_news, is_stranded};
@@ -55,7 +55,8 @@ impl Intake<'_> {
         payload.read_each(&values, |at, read| {
             let ConsumerRecord { topic, partition, offset, value, .. } = &records[at];
             let message = (topic.as_bytes(), values[at]);
-            let mut add = |rows| self.offsets.add((topic, *partition), *offset, rows, is_of_gap);
+            let place = Place { offset: *offset, epoch: records[at].leader_epoch };
+            let mut add = |rows| self.offsets.add((topic, *partition), place, rows, is_of_gap);
             let mut push = |vehicle: &[u8], mut fix: Fix, tag: u64, index: u32| {
                 if !fix.alarms.is_empty() {
                     // The timestamp tells a record from that of a topic which was deleted and made anew.
@@ -118,7 +119,7 @@ pub async fn read(
     // Without an answer, alarms pass for new ones, so that none is lost.
     let dating = timeout(REQUEST_TIME_MAX, Dating::ask(member, &options.topics.topics));
     let dating = dating.await.ok().and_then(Result::ok).unwrap_or_default();
-    eprintln!("subscribed to {}", options.topics.topics.join(", "));
+    tracing::info!("subscribed to {}", options.topics.topics.join(", "));
     let intake = RefCell::new(Intake { offsets: Offsets::default(), dating, recorder });
     let settle = |receipts: &[Receipt]| {
         receipts.iter().for_each(|it| intake.borrow_mut().settle(it));
@@ -164,7 +165,7 @@ async fn fetch(
         }
         let records = patience.bear(member.poll(POLL_WAIT).await).await?.unwrap_or_default();
         intake.borrow_mut().send(&records, (payload, false), sender)?;
-        let is_own = ownership(member).await;
+        let is_own = member.ownership().await;
         intake.borrow_mut().offsets.keep(is_own);
         let skip = |partition: &Partition, gap| intake.borrow_mut().offsets.skip(partition, gap);
         let timely_ms = jiff::Timestamp::now().as_millisecond() - lateness_ms.get();
@@ -172,11 +173,6 @@ async fn fetch(
         // A poll that finds records at hand does not wait, and the sender needs its turn.
         tokio::task::yield_now().await;
     }
-}
-
-async fn ownership(member: &Member) -> impl Fn(&Partition) -> bool {
-    let own = member.consumer().assignment().await;
-    move |(topic, number)| own.get(&**topic).is_some_and(|it| it.contains(number))
 }
 
 async fn commit(
@@ -200,10 +196,12 @@ async fn commit(
             intake.borrow_mut().recorder.commit()?;
         }
         // To commit for a partition's new owner would only set it back.
-        let (consumer, is_own) = (member.consumer(), ownership(member).await);
+        let (consumer, is_own) = (member.consumer(), member.ownership().await);
         due.retain(|partition, _| is_own(partition));
-        let offsets = due.iter().map(|((topic, number), &offset)| {
-            (TopicPartition::new(&**topic, *number), OffsetAndMetadata::new(offset))
+        let offsets = due.iter().map(|((topic, number), place)| {
+            let mut offset = OffsetAndMetadata::new(place.offset);
+            offset.leader_epoch = place.epoch;
+            (TopicPartition::new(&**topic, *number), offset)
         });
         if !due.is_empty() && patience.bear(consumer.commit_offsets(offsets).await).await?.is_some()
         {

@@ -103,7 +103,7 @@ impl Bridge {
             sleep(RECONNECT_PAUSE).await;
             let resumed = resume();
             if let (Err(error), false) = (&resumed, is_failing) {
-                eprintln!("cannot look for spooled messages: {error:#}");
+                tracing::info!("cannot look for spooled messages: {error:#}");
             }
             is_failing = resumed.is_err();
         }
@@ -148,12 +148,14 @@ impl Bridge {
                 Fault::Certificate(error) | Fault::Final(error) => return Err(error),
             };
             if has_connected || cause != last_cause {
-                eprintln!("no connection to the broker ({cause}); retrying");
+                tracing::info!("no connection to the broker ({cause}); retrying");
             }
             last_cause = cause;
             if claim.was_evicted() {
                 let id = &self.options.broker.client_id;
-                eprintln!("is another bridge connected as {id:?}? Each needs its own --client-id");
+                tracing::info!(
+                    "is another bridge connected as {id:?}? Each needs its own --client-id"
+                );
             }
             sleep(RECONNECT_PAUSE).await;
         }

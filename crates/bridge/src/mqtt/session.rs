@@ -207,12 +207,14 @@ impl Session<'_> {
                     }
                 }
                 self.intake.borrow_mut().deliveries.subscribe();
-                eprintln!("subscribed to {}", Vec::from_iter(topics.wanted()).join(", "));
+                tracing::info!("subscribed to {}", Vec::from_iter(topics.wanted()).join(", "));
             }
             Packet::Publish(mut message) => {
                 if message.qos == QoS::AtMostOnce && !std::mem::replace(&mut self.has_warned, true)
                 {
-                    eprintln!("a message was published at QoS 0; the broker never resends those");
+                    tracing::info!(
+                        "a message was published at QoS 0; the broker never resends those"
+                    );
                 }
                 let is_wanted = topics.covers(&message.topic);
                 let serial = is_wanted.then(|| self.intake.borrow_mut().take(&mut message));
@@ -256,7 +258,7 @@ impl Session<'_> {
         }
         self.intake.borrow_mut().deliveries.connect(session_present);
         let session = if session_present { "resuming its session" } else { "with a new session" };
-        eprintln!("connected to the broker, {session}");
+        tracing::info!("connected to the broker, {session}");
         if let Some(properties) = properties {
             // With 0 the broker needs no pings, but the bridge does.
             if let Some(seconds @ 1..KEEP_ALIVE_S) = properties.server_keep_alive {
@@ -264,7 +266,7 @@ impl Session<'_> {
             }
             let asked_s = self.options.broker.session_s;
             if let Some(seconds) = properties.session_expiry_interval.filter(|it| *it < asked_s) {
-                eprintln!(
+                tracing::info!(
                     "the broker lets the session expire after {seconds} s, not the {asked_s} of \
                      --session-s; it drops the bridge's messages after a longer absence"
                 );

@@ -55,7 +55,7 @@ impl<const WORDS: usize> SlotFile<WORDS> {
             self.clear();
             if let (Some(path), false) = (&self.path, self.is_failing) {
                 let path = path.display();
-                eprintln!("cannot write {path}: {error}; a restart may raise an alarm twice");
+                tracing::info!("cannot write {path}: {error}; a restart may raise an alarm twice");
             }
         }
         self.is_failing = written.is_err();

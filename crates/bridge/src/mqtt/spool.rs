@@ -139,7 +139,9 @@ impl Spool {
                 match list(&other) {
                     Ok(files) => paths.extend(files),
                     Err(_) if !self.unreadable.insert(other.clone()) => {}
-                    Err(error) => eprintln!("cannot read the spool {}: {error}", other.display()),
+                    Err(error) => {
+                        tracing::info!("cannot read the spool {}: {error}", other.display())
+                    }
                 }
             }
         }
@@ -165,7 +167,7 @@ impl Spool {
         let seems_own = is_at_home && (!self.is_named || are_covered);
         let other = self.owner.other(&head, is_at_home && self.is_named, seems_own, are_covered);
         if let Some(other) = &other {
-            eprintln!(
+            tracing::info!(
                 "{} waits for {other}; if that is gone, start a bridge with its flags, and name \
                  this folder in --spool",
                 path.display()
@@ -200,12 +202,12 @@ impl Spool {
         file.read_to_end(&mut bytes).with_context(|| name.to_string())?;
         let mut rest = &bytes[..];
         let messages = Vec::from_iter(std::iter::from_fn(|| decode(&mut rest)).skip(1));
-        eprintln!("resuming {} messages from {name}", messages.len());
+        tracing::info!("resuming {} messages from {name}", messages.len());
         if !rest.is_empty() {
             // A crash leaves such an end, whose messages were not acknowledged. So does damage.
             let copy = path.with_extension("damaged");
             fs::write(&copy, rest).with_context(|| copy.display().to_string())?;
-            eprintln!("its end cannot be read, and is kept in {}", copy.display());
+            tracing::info!("its end cannot be read, and is kept in {}", copy.display());
         }
         Ok(Some((self.hold(path.into(), file, messages.len()), messages)))
     }
@@ -227,7 +229,7 @@ impl Spool {
         messages.for_each(|it| encode(&it.topic, &it.payload, source(it), &mut bytes));
         let written = self.write(&folder, &bytes, count);
         if let (Err(error), false) = (&written, self.is_failing) {
-            eprintln!(
+            tracing::info!(
                 "cannot write to the spool {}: {error}; the broker keeps the messages",
                 folder.display()
             );

@@ -40,7 +40,7 @@ impl TopicOptions {
             bail!("{filter:?} is given to both --topic and --unsubscribe");
         }
         for filter in self.topics.iter().filter(|it| !self.share && unshared(it) != *it) {
-            eprintln!(
+            tracing::info!(
                 "taking every message of {filter}, since a broker may go on dealing a share to a dead \
                 bridge; --share splits them"
             );

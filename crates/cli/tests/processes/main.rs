@@ -8,6 +8,7 @@ mod export;
 mod feeds;
 mod history;
 mod keys;
+mod log;
 mod node;
 mod open_files;
 mod releases;
