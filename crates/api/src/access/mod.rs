@@ -10,12 +10,12 @@ pub(crate) mod holdings;
 pub(crate) mod issued;
 mod loopback;
 pub(crate) mod quota;
+mod revocation;
 pub(crate) mod sign_in;
 pub(crate) mod tenant;
 pub mod tokens;
 
 use std::marker::PhantomData;
-use std::sync::Arc;
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
@@ -26,13 +26,13 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, stream};
-use tokio::time::{Instant, sleep};
 
 use crate::feed::events;
 use crate::{Api, ApiError};
-use issued::Issued;
+pub(crate) use revocation::Revocation;
+use revocation::Source;
 pub use tenant::Tenant;
-use tokens::{Grant, Scope};
+use tokens::Scope;
 
 /// The only paths that take `?token=`: URLs end up in logs, but some trackers can set nothing else.
 const TRACKER_PATHS: [&str; 2] = ["/v1/osmand", "/v1/traccar"];
@@ -90,7 +90,7 @@ impl Access {
         let refusal = of_stream.as_ref().and(identity.as_ref().err()).cloned();
         let reads = request.method() == Method::GET && !is_from_tracker(&request);
         let caller = identity.as_ref().ok().filter(|it| reads && it.scopes.contains(&Scope::Read));
-        let revoked = caller.map(|caller| caller.revoked.clone()).filter(|it| it.0.is_some());
+        let revoked = caller.map(|caller| caller.revoked.clone()).filter(|it| it.entry().is_some());
         let tenant = identity.as_ref().ok().and_then(|it| it.tenant.clone());
         request.extensions_mut().insert(identity);
         let answer = async {
@@ -125,16 +125,19 @@ impl Access {
 
     async fn identify(&self, api: &Api, token: &[u8]) -> Identity {
         let Self::Tokens(in_file) = self else {
-            let (name, tenant, revoked) = (None, None, Revocation(None));
+            let (name, tenant, revoked) = (None, None, Revocation::default());
             return Ok(Caller { name, scopes: Scope::ALL.to_vec(), tenant, revoked });
         };
-        let of_file = in_file.find(token);
-        let issued = of_file.is_none().then(|| api.issued.clone());
-        let grant = match of_file {
-            None if token.starts_with(issued::MARK.as_bytes()) => api.issued.find(token).await?,
+        let (grant, source) = match in_file.find(token) {
+            None if token.starts_with(issued::MARK.as_bytes()) => {
+                (api.issued.find(token).await?, Source::Records(api.issued.clone()))
+            }
             // A JWT begins with `{"` in base64.
-            None if token.starts_with(b"ey") => Box::pin(sign_in::find(api, token)).await?,
-            found => found,
+            None if token.starts_with(b"ey") => {
+                let grant = Box::pin(sign_in::find(&api.issued, token)).await?;
+                (grant, Source::Provider(api.issued.clone(), token.into()))
+            }
+            found => (found, Source::File),
         };
         let grant @ (entry, _) = &grant.ok_or_else(|| unknown("the token is unknown"))?;
         if entry.has_expired() {
@@ -144,7 +147,7 @@ impl Access {
             name: Some(entry.name.clone()),
             scopes: Scope::ALL.into_iter().filter(|scope| entry.allows(*scope)).collect(),
             tenant: entry.tenant.clone(),
-            revoked: Revocation(Some(Arc::new((grant.clone(), issued)))),
+            revoked: Revocation::of(grant.clone(), source),
         })
     }
 }
@@ -273,35 +276,6 @@ impl<N: scope::Needed, S: Sync> FromRequestParts<S> for Allowed<N> {
             return Err(ApiError::new(StatusCode::FORBIDDEN, "this is closed to tenants"));
         }
         Ok(Self { name: name.or_else(|| claimed_name(parts)), tenant, needed: PhantomData })
-    }
-}
-
-/// Tells a handler that outlasts its request when the caller's token is revoked, expires, or can
-/// no longer be checked.
-#[derive(Clone)]
-pub(crate) struct Revocation(Option<Arc<(Grant, Option<Arc<Issued>>)>>);
-
-impl Revocation {
-    /// Gives the refusal.
-    pub async fn wait(&self) -> ApiError {
-        let Some(((entry, signal), issued)) = self.0.as_deref() else {
-            return std::future::pending().await;
-        };
-        // The records tell nobody of a change, so a request that lasts has them read as a new one would.
-        let expiry = async {
-            while !entry.has_expired() {
-                sleep(issued::FRESH_FOR).await;
-                if let Some(issued) = issued {
-                    issued.read_since(Instant::now() - issued::FRESH_FOR).await;
-                    issued.check_lease()?;
-                }
-            }
-            convoy_service::Result::Ok(())
-        };
-        match signal.run_until_cancelled(expiry).await {
-            Some(Err(doubt)) => doubt.into(),
-            _ => unknown("the token has been revoked, or has expired"),
-        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Tokens of an identity provider, which a stand-in plays.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -11,9 +12,11 @@ use parking_lot::Mutex;
 use rcgen::{KeyPair, PKCS_ED25519, SigningKey};
 use reqwest::Method;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::access::with_tokens;
 use crate::fake::Node;
+use crate::stream::Stream;
 use crate::{json, status};
 
 struct Provider {
@@ -58,6 +61,12 @@ async fn token(State(provider): Asked) -> Json<Value> {
 impl Provider {
     /// With a node that accepts it.
     async fn start() -> (Arc<Self>, Node) {
+        let (provider, node, _) = Self::start_with_admin().await;
+        (provider, node)
+    }
+
+    /// Also gives an admin's token.
+    async fn start_with_admin() -> (Arc<Self>, Node, String) {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let provider = Arc::new(Self {
             issuer: format!("http://{}", listener.local_addr().unwrap()),
@@ -73,10 +82,16 @@ impl Provider {
             .with_state(provider.clone());
         tokio::spawn(async { axum::serve(listener, routes).await });
         let (node, [.., admin]) = with_tokens().await;
-        let settings = json!({"issuer": provider.issuer, "client_id": "convoy", "roles": {"desk": "dispatch"}});
-        let put = node.request(Method::PUT, "/v1/sign-in").bearer_auth(admin).json(&settings);
-        assert_eq!(status(put).await, 204);
-        (provider, node)
+        assert_eq!(
+            status(provider.put(&node, json!({"desk": "dispatch"})).bearer_auth(&admin)).await,
+            204
+        );
+        (provider, node, admin)
+    }
+
+    fn put(&self, node: &Node, roles: Value) -> reqwest::RequestBuilder {
+        let settings = json!({"issuer": self.issuer, "client_id": "convoy", "roles": roles});
+        node.request(Method::PUT, "/v1/sign-in").json(&settings)
     }
 
     fn add_key(&self) {
@@ -167,4 +182,41 @@ async fn a_token_of_a_new_key_is_never_called_bad_while_that_key_cannot_be_fetch
     *provider.status.lock() = StatusCode::OK;
     tokio::time::sleep(std::time::Duration::from_secs(5)).await;
     assert_eq!(whoami(&node, &of_new_key).await, 200);
+}
+
+/// Whether a token's stream of alerts, and its stream of positions, outlast a change of the roles.
+/// Without roles, the provider is removed.
+async fn streams_outlast(roles: Option<Value>) -> [bool; 2] {
+    let (provider, node, admin) = Provider::start_with_admin().await;
+    let both = provider.put(&node, json!({"desk": "dispatch", "gateway": "ingest"}));
+    assert_eq!(status(both.bearer_auth(&admin)).await, 204);
+    let token = provider.sign(&json!({"groups": ["desk", "gateway"]}));
+    let mut positions = Stream::open(&node, &token).await;
+    let alerts = node.get("/v1/alerts").header("accept", "text/event-stream").bearer_auth(&token);
+    let alerts = alerts.send().await.unwrap();
+
+    let change = match roles {
+        Some(roles) => provider.put(&node, roles),
+        None => node.request(Method::DELETE, "/v1/sign-in"),
+    };
+    assert_eq!(status(change.bearer_auth(&admin)).await, 204);
+    // The manual gives about 4 s.
+    let patience = Duration::from_secs(8);
+    let ended =
+        tokio::join!(timeout(patience, alerts.text()), timeout(patience, positions.next("none")));
+    [ended.0.is_err(), ended.1.is_err()]
+}
+
+#[tokio::test]
+async fn a_tokens_streams_end_when_it_loses_a_right_and_only_then() {
+    let changes = [
+        (None, false),
+        (Some(json!({"night": "dispatch"})), false),
+        (Some(json!({"desk": "read"})), false),
+        (Some(json!({"desk": "admin", "gateway": "ingest", "night": "read"})), true),
+    ];
+    let check = async |(roles, outlast): (Option<Value>, bool)| {
+        assert_eq!(streams_outlast(roles.clone()).await, [outlast; 2], "{roles:?}");
+    };
+    futures::future::join_all(changes.map(check)).await;
 }

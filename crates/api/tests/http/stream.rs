@@ -15,10 +15,10 @@ use tokio_tungstenite::{WebSocketStream, client_async};
 use crate::fake::{NOW_MS, Node};
 use crate::ingest::limited;
 
-struct Stream(WebSocketStream<TcpStream>);
+pub struct Stream(WebSocketStream<TcpStream>);
 
 impl Stream {
-    async fn open(node: &Node, token: &str) -> Self {
+    pub async fn open(node: &Node, token: &str) -> Self {
         let address = node.url.trim_start_matches("http://");
         let mut request =
             format!("ws://{address}/v1/positions/stream?body=csv").into_client_request().unwrap();
@@ -27,7 +27,7 @@ impl Stream {
     }
 
     /// The next notice of a kind, unless the stream ends first.
-    async fn next(&mut self, kind: &str) -> Option<Value> {
+    pub async fn next(&mut self, kind: &str) -> Option<Value> {
         loop {
             let Message::Text(text) = self.0.next().await?.ok()? else { continue };
             if let Some(notice) = text.parse::<Value>().unwrap().get(kind) {
@@ -36,7 +36,7 @@ impl Stream {
         }
     }
 
-    async fn send(&mut self, vehicles: &[&str]) {
+    pub async fn send(&mut self, vehicles: &[&str]) {
         let rows = vehicles.iter().map(|vehicle| format!("{vehicle},{NOW_MS},52.5,13.4\n"));
         let body = format!("vehicle,time,lat,lon\n{}", rows.collect::<String>());
         self.0.send(body.into()).await.unwrap();

@@ -24,7 +24,7 @@ use tokio::time::{Instant, timeout};
 use self::provider::Attempt;
 pub(super) use self::provider::Provider;
 use self::settings::Settings;
-use super::issued::{self, NewToken, Token};
+use super::issued::{self, Issued, NewToken, Token};
 use super::tokens::{Entry, Grant};
 use super::{Allowed, Revocation, scope};
 use crate::{Api, ApiError, ApiState, Change, ErrorBody, JsonBody};
@@ -42,8 +42,8 @@ async fn provider(api: &Api) -> Result<Arc<Provider>, ApiError> {
 }
 
 /// What one of the provider's tokens grants, until it expires.
-pub(super) async fn find(api: &Api, token: &[u8]) -> Result<Option<Grant>, ApiError> {
-    let Some(provider) = api.issued.provider().await? else { return Ok(None) };
+pub(super) async fn find(issued: &Arc<Issued>, token: &[u8]) -> Result<Option<Grant>, ApiError> {
+    let Some(provider) = issued.provider().await? else { return Ok(None) };
     let token = String::from_utf8_lossy(token);
     let claims = provider.claims(&token, |_: Option<&Nonce>| Ok(())).await?;
     let NewToken { name, scopes, tenant, .. } =
@@ -201,11 +201,10 @@ pub(crate) async fn finish(
 /// Revokes the caller's own token, if that is one that expires.
 pub(crate) async fn sign_out(
     caller: Allowed<scope::OrTenant<scope::Read>>,
-    Revocation(held): Revocation,
+    held: Revocation,
     api: ApiState,
 ) -> Result<StatusCode, ApiError> {
-    let is_own =
-        |it: &Entry| it.expires.is_some() && held.as_deref().is_some_and(|((own, _), _)| own == it);
+    let is_own = |it: &Entry| it.expires.is_some() && held.entry() == Some(it);
     let name = caller.name.clone().unwrap_or_default();
     let logged =
         Change::new(caller.name, api.service.stamp_ms().await?, "person.signed-out", &name);
