@@ -193,9 +193,10 @@ for (const [way, replace] of Object.entries({
   });
 }
 
-test("a zone is not deleted if a colleague has just redrawn or muted it", async () => {
+test("a zone is not deleted if a colleague has just redrawn it, muted it or made it one of risk", async () => {
   const mute = () => cluster.ask("POST", "/v1/mutes", { zone: "Twin", duration_s: 9999 });
-  for (const deed of [() => redraw("Twin", 5000), mute]) {
+  const risk = () => cluster.ask("PUT", "/v1/priorities", { risk_zones: ["Twin"] });
+  for (const deed of [() => redraw("Twin", 5000), risk, mute]) {
     await openZone("Twin");
     duringQuestion(deed);
     await click("Delete");
@@ -229,6 +230,7 @@ test("a plan or a webhook is not deleted if a colleague has just changed it", as
       "Delete plan",
     ],
     ["webhooks/kept", hook, { ...hook, url: `${url}/theirs` }, "settings", "Delete"],
+    ["webhooks/kept", hook, { ...hook, parallel: 4 }, "settings", "Delete"],
   ])) {
     await cluster.ask("PUT", `/v1/${path}`, ours);
     await visit(`${url}/#/${name}`);
@@ -259,6 +261,18 @@ test("an older export of tags asks before it ends a watch, and again for a newer
   await upload("Tags file", older);
   assert.match(await told(), /^Imported 2 rows/);
   assert.equal(await watched(), null);
+});
+
+test("an import asks again before it puts back a watch that a colleague has just ended", async () => {
+  /** @param {string} vehicle @param {boolean} watched */
+  const watch = (vehicle, watched) => cluster.ask("POST", "/v1/tags", [{ vehicle, watched }]);
+  await Promise.all([watch("t3", true), watch("t4", true)]);
+  await visit(`${url}/#/zones`);
+  duringQuestion(() => watch("t4", false));
+  await upload("Tags file", "vehicle,watched\nt3,false\nt4,true\n");
+  await eventually("it asks again", () => questions[1]);
+  assert.match(questions[1], /^A colleague has just changed/);
+  assert.equal((await cluster.ask("GET", "/v1/vehicles/t4")).tags.watched, false);
 });
 
 /** Lets the page's next write be made, and loses the answer. @param {RegExp} path */

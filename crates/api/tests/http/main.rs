@@ -15,6 +15,7 @@ mod remains;
 mod seeds;
 mod sign_in;
 mod stream;
+mod tags;
 mod tenant_feeds;
 mod tenants;
 mod tracker_paths;

@@ -56,6 +56,12 @@ pub fn bind(mut changes: Vec<RecordChange>) -> Result<Vec<RecordChange>> {
     Ok(changes)
 }
 
+/// For each commit before the last, of a write that has several: it fails once another try is complete.
+pub fn unless_done() -> Option<RecordChange> {
+    let receipt = TERMS.try_with(|terms| terms.receipt.clone()).unwrap_or_default()?;
+    Some(RecordChange { value: None, ..receipt })
+}
+
 async fn rules_version(service: &dyn Service) -> Result<u64> {
     let rules = store::get_or_default::<()>(service, rules::HEAD_KEY);
     let (rules, tags) = tokio::try_join!(rules, Tags::head(service))?;

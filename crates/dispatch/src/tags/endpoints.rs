@@ -32,6 +32,7 @@ pub struct TagsSaved {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct TagsQuery {
     /// With `none`, nothing is saved if a watch would end, or an owner or cargo would be replaced.
     /// The answer then lists those, and has the `digest` to give here if you agree.

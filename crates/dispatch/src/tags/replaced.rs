@@ -2,6 +2,8 @@
 //!
 //! A file does not say how old it is, so only its user can tell whether it undoes a colleague's work.
 
+use std::hash::Hash;
+
 use convoy_core::Vehicle;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -21,7 +23,7 @@ pub struct Replaced {
     words: usize,
     /// The first 20 in words, watches first.
     first: Vec<String>,
-    /// Stands for them all. It is `none` if there are none.
+    /// Stands for all present tags of the file's vehicles. It is `none` if none would be taken away.
     pub digest: String,
 }
 
@@ -37,10 +39,14 @@ impl Row {
         given.filter(|[_, old, new]| !old.is_empty() && old != new)
     }
 
-    /// Whether it would take away a tag that has been saved since the `seen` ones.
+    /// Whether it would overwrite anything that has been saved since the `seen` tags, even a removal.
     pub(super) fn undoes(&self, seen: Tagged, now: Tagged) -> bool {
-        let is_unseen = |word| self.replaced_words(seen).all(|it| it != word);
-        (self.ends_watch(now) && !seen.watched) || self.replaced_words(now).any(is_unseen)
+        fn overwrites<T: PartialEq>(new: Option<T>, seen: T, now: T) -> bool {
+            seen != now && new.is_some_and(|new| new != now)
+        }
+        overwrites(self.watched, seen.watched, now.watched)
+            || overwrites(self.owner.as_deref(), seen.owner, now.owner)
+            || overwrites(self.cargo.as_deref(), seen.cargo, now.cargo)
     }
 }
 
@@ -52,7 +58,6 @@ impl Replaced {
         };
         let (mut found, mut digest) = (Self::default(), Xxh3::new());
         let mut note = |told: String| {
-            digest.update(told.as_bytes());
             if found.first.len() < NAMED_MAX {
                 found.first.push(told);
             }
@@ -62,7 +67,10 @@ impl Replaced {
             note(format!("{}: no longer watched", shown(&row.vehicle)));
         }
         for row in edits.iter() {
-            for [tag, old, new] in row.replaced_words(tags.of(&row.vehicle)) {
+            let present @ Tagged { owner, cargo, watched, .. } = tags.of(&row.vehicle);
+            (&row.vehicle, owner, cargo, watched).hash(&mut digest);
+            (&row.owner, &row.cargo, row.watched).hash(&mut digest);
+            for [tag, old, new] in row.replaced_words(present) {
                 found.words += 1;
                 note(format!("{}: {tag} {old:?} to {new:?}", shown(&row.vehicle)));
             }
@@ -91,5 +99,18 @@ mod tests {
         assert!(!stops_at("a,old,yes\nb,new,no\nc,other,yes"));
         assert!(stops_at("a,other,yes"));
         assert!(stops_at("a,old,yes\nb,,yes"));
+        assert!(stops_at("a,,yes"), "a colleague has removed its owner");
+    }
+
+    #[test]
+    fn an_agreement_does_not_cover_putting_back_what_a_colleague_has_since_removed() {
+        let edits = read_csv(b"vehicle,cargo,watched\na,,no\nb,gold,yes").unwrap();
+        let digest = |rows| {
+            let tags = Tags::from_csv(&format!("vehicle,cargo,watched\na,,yes\n{rows}"));
+            Replaced::of(&edits, &tags).digest
+        };
+        assert_eq!(digest("b,gold,yes"), digest("b,gold,yes\nc,sand,yes"));
+        assert_ne!(digest("b,gold,yes"), digest("b,gold,no"));
+        assert_ne!(digest("b,gold,yes"), digest("b,,yes"));
     }
 }

@@ -75,7 +75,10 @@ impl Part {
             }
             let (at_ms, mut changes) = (service.stamp_ms().await?, self.records.clone());
             changes.push(store::swap(HEAD_KEY, version, &counts));
-            let changes = if self.span.end == BUCKETS { writes::bind(changes)? } else { changes };
+            match self.span.end {
+                BUCKETS => changes = writes::bind(changes)?,
+                _ => changes.extend(writes::unless_done()),
+            }
             let logged = Change { at_ms, ..self.logged.clone() };
             Ok(service.append(changes, logged.append()).await.map(|()| true))
         };

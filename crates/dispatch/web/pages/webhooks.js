@@ -30,8 +30,12 @@ const TEST_TIMEOUT_MS = 25_000;
 /** @param {string} name */
 const webhookPath = (name) => `/v1/webhooks/${encodeURIComponent(name)}`;
 
-/** What admins have set, without the progress. @param {Webhook | undefined} webhook */
-const setUp = (webhook) => webhook && [webhook.url, webhook.filter];
+/** The fields that change by themselves. Any other is one that admins have set. */
+const PROGRESS = ["after", "lag_slices", "delivered", "problem", "test_problem", "lost_slices"];
+
+/** @param {Webhook | undefined} webhook */
+const setUp = (webhook) =>
+  webhook && Object.entries(webhook).filter(([field]) => !PROGRESS.includes(field));
 
 /** @param {Webhook} webhook @param {() => void} refresh @param {(name: string) => void} edit */
 function webhookRow(webhook, refresh, edit) {

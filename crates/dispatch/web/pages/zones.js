@@ -172,14 +172,20 @@ async function importZones(file) {
 }
 
 /** Asks whether an import may take these tags away. @param {TagsReplaced} replaced */
-function mayReplaceTags({ watches, words, first }) {
+function mayReplaceTags({ watches, words, first }, isAskedAgain = false) {
   const deeds = [
     watches && `ends the watch on ${plural(watches, "vehicle")}`,
     words && `replaces ${plural(words, "tag")} of owner or cargo`,
   ];
   const more = watches + words - first.length;
   const list = [...first, ...(more ? [`and ${number(more)} more`] : [])].join("\n");
-  return confirm(`This file ${deeds.filter(Boolean).join(", and ")}. Import it?\n\n${list}`);
+  const news = "A colleague has just changed tags that this file would overwrite.";
+  const told = [
+    isAskedAgain && news,
+    first.length && `This file ${deeds.filter(Boolean).join(", and ")}.`,
+    `Import it?\n\n${list}`,
+  ];
+  return confirm(told.filter(Boolean).join(" "));
 }
 
 /** @param {File} file @param {string} if_replaces what its user has agreed to @returns {Promise<void>} */
@@ -191,7 +197,7 @@ async function importTags(file, if_replaces = "none") {
   } catch (error) {
     if (!(error instanceof Refusal && error.body.replaced)) throw error;
     const { replaced } = error.body;
-    if (!replaced.first.length || mayReplaceTags(replaced)) await importTags(file, replaced.digest);
+    if (mayReplaceTags(replaced, if_replaces !== "none")) await importTags(file, replaced.digest);
     return;
   }
   if (!answer) return toast("Imported the tags");
@@ -244,13 +250,17 @@ function zoneRow(zone, map, isMuted, editor) {
     const own = mutes.filter((it) => it.zone === name && Date.parse(it.until) > clusterNow());
     return outline && [outline, own.map(({ id }) => id)];
   };
-  const remove = () =>
-    deleteAsShown(
-      zonePath(name),
-      `Delete the zone ${name} and its mutes?`,
-      doomed(live.zones, live.mutes),
-      async () => doomed(await savedZones(), (await get("/v1/mutes")).mutes),
-    );
+  /** @returns {Promise<boolean>} */
+  const isOfRisk = async () => (await get("/v1/priorities")).risk_zones.includes(name);
+  const remove = async () => {
+    const [shown, wasOfRisk] = [doomed(live.zones, live.mutes), await isOfRisk()];
+    const read = async () => {
+      const saved = doomed(await savedZones(), (await get("/v1/mutes")).mutes);
+      return saved && [saved, await isOfRisk()];
+    };
+    const question = `Delete the zone ${name} and its mutes?${wasOfRisk ? " It is a zone of risk." : ""}`;
+    await deleteAsShown(zonePath(name), question, [shown, wasOfRisk], read);
+  };
   const locate = button("Map", () => map.fit(ringsOf(current()).flat()), "small");
   return h(
     "li",
