@@ -18,6 +18,7 @@ use krafka::consumer::{Consumer, ConsumerRecord, TopicPartition};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::epochs::Epochs;
 use super::offsets::Partition;
 use super::stalls::Stalls;
 use super::{LAYOUT_AGE_MAX, LAYOUT_MEMORY, Patience, REQUEST_TIME_MAX, persist, reader};
@@ -36,6 +37,7 @@ pub struct Member {
     /// Ends a poll, which may be waiting for a broker that has lost its partitions.
     changed: Notify,
     pub stalls: Stalls,
+    epochs: Epochs,
 }
 
 impl Member {
@@ -48,6 +50,7 @@ impl Member {
             consumer,
             changed: Notify::new(),
             stalls: Stalls::default(),
+            epochs: Epochs::default(),
         })
     }
 
@@ -60,20 +63,20 @@ impl Member {
     pub async fn attend(&self, topics: &[String]) -> Result<Infallible> {
         tokio::select! {
             ended = self.join_and_rejoin(topics) => ended,
-            never = self.stalls.watch(&self.kafka, || self.consumer()) => Ok(never),
+            never = self.stalls.watch(|| self.consumer()) => Ok(never),
         }
     }
 
     pub async fn poll(&self, wait: Duration) -> krafka::Result<Vec<ConsumerRecord>> {
         let consumer = self.consumer();
         self.stalls.revive(&consumer).await;
-        let records = tokio::select! {
+        let mut records = tokio::select! {
             biased;
             () = self.changed.notified() => Vec::new(),
             records = consumer.poll(wait) => records?,
         };
-        self.stalls.note_epochs(&records);
-        self.stalls.forget_epochs(self.ownership().await);
+        self.epochs.check(&self.kafka, &consumer, &mut records).await;
+        self.epochs.keep(self.ownership().await);
         Ok(records)
     }
 

@@ -6,6 +6,7 @@
 mod alerts;
 mod backlog;
 mod dating;
+mod epochs;
 mod fitness;
 mod member;
 mod offsets;

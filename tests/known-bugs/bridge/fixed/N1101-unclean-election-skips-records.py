@@ -37,7 +37,6 @@ def elect_uncleanly(partition, name):
 bridge = kafka_bridge("first", kafka, cluster, "--topic", "positions")
 write("old-1", 1, 400), write("old-2", 2, 400)
 catch_up()
-# By then the client has given the partition a long pause, which the bridge ends with a seek.
 kafka.down(2)
 need(until(60, lambda: "cannot read positions/2" in said("first")), "the partition has not stalled")
 running = elect_uncleanly(2, "running")
