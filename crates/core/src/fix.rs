@@ -187,7 +187,7 @@ pub enum Verdict {
     Kept,
     /// Late, and from before an erasure of its vehicle.
     Erased,
-    /// Late, and there is no room to keep it now: send it again.
+    /// Late or in a flood of alarms, and there is no room for it now: send it again.
     Deferred,
     /// Not judged, since ranges have moved between shards. A gateway deals it out again.
     Moved,

@@ -273,7 +273,7 @@ pub fn explain(verdict: Verdict, fix: &Fix, now_ms: Millis) -> String {
         Verdict::Late => format!("its slice has closed: the fix is {seconds} s old"),
         Verdict::Kept => format!("its slice has closed: the fix is {seconds} s old, and is kept"),
         Verdict::Erased => "its vehicle has been erased since".into(),
-        Verdict::Deferred => "its slice has closed, and there is no room to keep it yet".into(),
+        Verdict::Deferred => "there is no room yet for a late fix, or for a flood of alarms".into(),
         _ => "not known to be saved: send it again".into(),
     }
 }

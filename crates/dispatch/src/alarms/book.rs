@@ -1,7 +1,8 @@
 //! The keeper's state: each vehicle's sheet and each shard's cursor, as they are in memory and in the records.
 //!
 //! Decisions gather in memory, and one append commits them: their entries, the sheets that they have
-//! changed, and the head. A deposed coordinator fails at the head, so no row is decided twice.
+//! changed, the names of their rows, and the head.
+//! A deposed coordinator fails at the head, so no row is decided twice.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +13,7 @@ use convoy_triage::ledger::{AlarmEntry, AlarmNews, AlarmRow, Sheet, Terms};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::decided::{Decided, RowId};
 use crate::ledger::{self, hour_of};
 use crate::store;
 use crate::triage::checkpoint;
@@ -22,6 +24,8 @@ const PAGE_PREFIX: &str = "alarm-sheet/";
 const OLD_TOLD_KEY: &str = "triage-urgent";
 /// So many sheets of an earlier release are stored at a time.
 const ADOPTED_AT_ONCE: usize = 200;
+/// Other decisions wait while so much is uncommitted.
+pub const UNSAVED_BYTES_MAX: usize = 128 << 10;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Head {
@@ -33,12 +37,10 @@ struct Head {
     cursors: Vec<Slice>,
 }
 
-/// Names a stored row for as long as it may be read again.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct RowId {
-    shard: usize,
-    slice: Slice,
-    hash: u64,
+impl Head {
+    fn cursor(&self, shard: usize) -> Slice {
+        self.cursors.get(shard).map_or(self.finished, |it| self.finished.max(*it))
+    }
 }
 
 /// A stored row that has alarms which count.
@@ -67,8 +69,7 @@ impl Found {
 /// One vehicle's record.
 #[derive(Default, Serialize, Deserialize)]
 struct Page {
-    /// The rows that have been decided beyond their shards' cursors. A row can be stamped before a read
-    /// and commit after it, so a cursor moves only to a seal.
+    /// Where cluster version 5 listed the vehicle's [`Decided`] rows. A takeover empties it.
     taken: Vec<RowId>,
     sheet: Sheet,
     /// That of the last row which raised its alert. Later changes of the alert take its turn at webhooks.
@@ -83,6 +84,7 @@ pub struct Batch {
     head: Head,
     pages: BTreeMap<Vehicle, RecordChange>,
     entries: Vec<LedgerEntry>,
+    rows: Vec<RecordChange>,
     bytes: usize,
 }
 
@@ -92,6 +94,7 @@ pub struct Book {
     pages: BTreeMap<Vehicle, Page>,
     /// The size of all the pages' records.
     bytes: usize,
+    decided: Decided,
     unsaved: Batch,
 }
 
@@ -127,8 +130,11 @@ impl Book {
         };
         head.term += 1;
         service.change_records(vec![store::swap(HEAD_KEY, version, &head)]).await?;
-        let (version, records) =
-            tokio::try_join!(version_of(service, &head), store::raw(service, PAGE_PREFIX))?;
+        let (version, records, decided) = tokio::try_join!(
+            version_of(service, &head),
+            store::raw(service, PAGE_PREFIX),
+            Decided::load(service)
+        )?;
         let read = |(key, value): (String, bytes::Bytes)| {
             let unreadable = || format!("this version cannot read the record {key}");
             let page: Page =
@@ -139,7 +145,31 @@ impl Book {
         let pages = records.into_iter().map(read).collect::<Result<BTreeMap<_, _>>>()?;
         let (settings, bytes) =
             (service.charter()?.settings, pages.values().map(|it| it.bytes).sum());
-        Ok((Self { settings, head, pages, bytes, unsaved: Batch::default() }, version))
+        let mut book = Self { settings, head, pages, bytes, decided, unsaved: Batch::default() };
+        let version = book.move_rows_from_pages(service, version).await?;
+        Ok((book, version))
+    }
+
+    /// Gives the head's version afterwards. What is left uncommitted is in the pages' records still.
+    async fn move_rows_from_pages(
+        &mut self,
+        service: &dyn Service,
+        mut version: u64,
+    ) -> Result<u64> {
+        let is_live = |id: &RowId| id.slice > self.cursor(id.shard);
+        let listed = self.pages.iter().filter(|it| it.1.taken.iter().any(is_live));
+        for vehicle in Vec::from_iter(listed.map(|it| it.0.clone())) {
+            let mut page = self.pages.remove(&vehicle).expect("it was just listed");
+            for id in std::mem::take(&mut page.taken) {
+                self.decided.insert(&vehicle, &id);
+                if self.unsaved_bytes() >= UNSAVED_BYTES_MAX {
+                    version = self.take_batch().commit(service, version, || ()).await?;
+                }
+            }
+            self.store(vehicle, page, Vec::new());
+        }
+        self.pages.values_mut().for_each(|it| it.taken = Vec::new());
+        Ok(version)
     }
 
     pub fn finished(&self) -> Slice {
@@ -152,7 +182,7 @@ impl Book {
     }
 
     pub fn cursor(&self, shard: usize) -> Slice {
-        self.head.cursors.get(shard).map_or(self.head.finished, |it| self.head.finished.max(*it))
+        self.head.cursor(shard)
     }
 
     /// Call it once all the shard's rows up to there have been decided.
@@ -172,7 +202,7 @@ impl Book {
 
     pub fn is_decided(&self, found: &Found) -> bool {
         found.id.slice <= self.cursor(found.id.shard)
-            || self.pages.get(&found.vehicle).is_some_and(|it| it.taken.contains(&found.id))
+            || self.decided.contains(&found.vehicle, &found.id)
     }
 
     /// Whether [`Self::decide`] needs the positions of the row's vehicle.
@@ -186,8 +216,7 @@ impl Book {
             return;
         }
         let mut page = self.pages.remove(&found.vehicle).unwrap_or_default();
-        page.taken.retain(|it| it.slice > self.cursor(it.shard));
-        page.taken.push(found.id);
+        self.decided.insert(&found.vehicle, &found.id);
         let row = (&found.vehicle, &found.row);
         let mut entries = page.sheet.hear(self.terms(rules), row, found.heeded, track);
         entries.iter_mut().for_each(|it| it.sender = found.sender);
@@ -221,6 +250,9 @@ impl Book {
     fn store(&mut self, vehicle: Vehicle, mut page: Page, entries: Vec<AlarmEntry>) {
         let change = store::put(key(&vehicle), &page);
         self.bytes -= page.bytes;
+        if self.unsaved.pages.get(&vehicle).is_some_and(|it| it.value.is_some()) {
+            self.unsaved.bytes -= page.bytes;
+        }
         page.bytes = change.key.len() + change.value.as_ref().map_or(0, |it| it.len());
         self.bytes += page.bytes;
         self.unsaved.bytes += page.bytes;
@@ -233,17 +265,11 @@ impl Book {
         self.pages.insert(vehicle, page);
     }
 
-    /// Whether none of a vehicle's rows can be read again, so that its page may go.
-    pub fn is_settled(&self, vehicle: &str) -> bool {
-        let page = self.pages.get(vehicle);
-        page.is_some_and(|it| it.taken.iter().all(|id| id.slice <= self.cursor(id.shard)))
-    }
-
     /// The vehicles that must be forgotten for the rest to fit in so many bytes. Those without an open
     /// alert go first, and of each kind those that have been quiet for longest.
     pub fn excess(&self, bytes_max: usize) -> Vec<Vehicle> {
         let Some(mut excess) = self.bytes.checked_sub(bytes_max) else { return Vec::new() };
-        let mut pages = Vec::from_iter(self.pages.iter().filter(|it| self.is_settled(it.0)));
+        let mut pages = Vec::from_iter(&self.pages);
         pages.sort_by_key(|(_, it)| (it.sheet.open().is_some(), it.sheet.slice()));
         let is_needed = |(_, page): &(_, &Page)| {
             let is_needed = excess > 0;
@@ -263,13 +289,18 @@ impl Book {
     }
 
     pub fn unsaved_bytes(&self) -> usize {
-        self.unsaved.bytes
+        self.unsaved.bytes + self.decided.unsaved_bytes()
     }
 
     /// What is to be committed, if anybody waits for it. A cursor alone can wait: its rows are only read again.
     pub fn take_unsaved(&mut self, committed: Slice) -> Option<Batch> {
         let is_due = !self.unsaved.pages.is_empty() || self.head.finished > committed;
-        is_due.then(|| Batch { head: self.head.clone(), ..std::mem::take(&mut self.unsaved) })
+        is_due.then(|| self.take_batch())
+    }
+
+    fn take_batch(&mut self) -> Batch {
+        let rows = self.decided.take_unsaved(|shard| self.head.cursor(shard));
+        Batch { head: self.head.clone(), rows, ..std::mem::take(&mut self.unsaved) }
     }
 }
 
@@ -285,8 +316,12 @@ impl Batch {
         version: u64,
         committed: impl FnOnce(),
     ) -> Result<u64> {
-        let Self { head, pages, entries, .. } = self;
-        let changes = pages.into_values().chain([store::swap(HEAD_KEY, version, &head)]).collect();
+        let Self { head, pages, entries, rows, .. } = self;
+        let changes = pages
+            .into_values()
+            .chain(rows)
+            .chain([store::swap(HEAD_KEY, version, &head)])
+            .collect();
         service.append(changes, Append { ledger: Ledger::Alarms, if_last: None, entries }).await?;
         committed();
         version_of(service, &head).await
@@ -298,4 +333,36 @@ async fn version_of(service: &dyn Service, head: &Head) -> Result<u64> {
     let stored = store::get::<Head>(service, HEAD_KEY).await?.filter(|it| it.value == *head);
     let deposed = || ServiceError::Unavailable("another node has taken over the alarms".into());
     stored.map(|it| it.version).ok_or_else(deposed)
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_simulation::cluster::Cluster;
+    use convoy_simulation::runner;
+
+    use super::*;
+
+    #[test]
+    fn rows_that_an_earlier_release_listed_in_its_pages_stay_decided() {
+        runner::run_all(0..1, async |seed| {
+            let cluster = Cluster::found(seed, 3).await;
+            let node = cluster.node(0).unwrap();
+            let slice = Book::take_over(&*node).await.unwrap().0.finished() + 1;
+            let id = |number: u64| RowId { shard: 0, slice, hash: xxh3_64(&number.to_le_bytes()) };
+            // Together they are more than one commit holds.
+            let vehicles = ["a", "b", "c"];
+            for vehicle in vehicles {
+                let page = Page { taken: (0..200_000).map(id).collect(), ..Page::default() };
+                node.change_records(vec![store::put(key(vehicle), &page)]).await.unwrap();
+            }
+            for _ in 0..2 {
+                let (book, _) = Book::take_over(&*node).await.unwrap();
+                for vehicle in vehicles {
+                    assert!((0..200_000).all(|it| book.decided.contains(vehicle, &id(it))));
+                    assert!(!book.decided.contains(vehicle, &id(200_000)));
+                }
+                assert!(book.bytes < 1_000);
+            }
+        });
+    }
 }

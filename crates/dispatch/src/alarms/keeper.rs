@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use super::book::{Book, Found};
+use super::book::{Book, Found, UNSAVED_BYTES_MAX};
 use super::places::Places;
 use crate::Dispatch;
 use crate::rules::Rules;
@@ -31,10 +31,10 @@ const READS_GAP: Duration = Duration::from_millis(200);
 const READS_IN_HAND: usize = 8;
 /// How soon a shard that has been added is read.
 const SHARDS_GAP: Duration = Duration::from_secs(1);
-/// So many rows or sheets are taken between two looks at the room, and at other tasks.
+/// So many rows or sheets are taken between two looks at other tasks.
 const STEP: usize = 64;
-/// Other decisions wait while so much is uncommitted, and an SOS while four times that is.
-const UNSAVED_BYTES_MAX: usize = 128 << 10;
+/// An SOS has more room in a commit than other decisions.
+const SOS_BYTES_MAX: usize = 4 * UNSAVED_BYTES_MAX;
 /// The sheets' records take no more, which is enough for about 100,000 open alerts.
 const SHEETS_BYTES_MAX: usize = 32 << 20;
 /// So many places are sought at once, after their presses have been entered.
@@ -122,19 +122,27 @@ impl Keeper<'_> {
         }
     }
 
-    /// Changes the book once the next commit has room.
-    async fn write(&self, is_sos: bool, change: impl FnOnce(&mut Book)) {
-        let bytes_max = if is_sos { 4 * UNSAVED_BYTES_MAX } else { UNSAVED_BYTES_MAX };
-        loop {
+    /// Changes the book for each item, whenever the next commit has room. So none is over the
+    /// records' limit, which would stop the ledger for good.
+    async fn write<T>(&self, is_sos: bool, items: Vec<T>, mut change: impl FnMut(&mut Book, T)) {
+        let bytes_max = if is_sos { SOS_BYTES_MAX } else { UNSAVED_BYTES_MAX };
+        let mut items = items.into_iter();
+        while items.len() > 0 {
             let committing = self.committing.notified();
-            if self.book.lock().unsaved_bytes() < bytes_max {
-                break;
+            if self.book.lock().unsaved_bytes() >= bytes_max {
+                committing.await;
+                continue;
             }
-            committing.await;
+            for item in items.by_ref().take(STEP) {
+                let mut book = self.book.lock();
+                change(&mut book, item);
+                if book.unsaved_bytes() >= bytes_max {
+                    break;
+                }
+            }
+            self.changed.notify_one();
+            tokio::task::coop::consume_budget().await;
         }
-        change(&mut self.book.lock());
-        self.changed.notify_one();
-        tokio::task::coop::consume_budget().await;
     }
 
     async fn rules(&self) -> Arc<Rules> {
@@ -235,8 +243,21 @@ impl Keeper<'_> {
     async fn sweep(&self, shard: usize) {
         loop {
             let AlarmRows { rows, through } = self.read(shard, WantedAlarms::Sealed).await;
-            let (sos, others) = rows.into_iter().partition(|it| it.1.alarms.contains(Alarms::SOS));
-            tokio::join!(self.enter(shard, sos), self.enter(shard, others));
+            let (sos, others): (Vec<_>, Vec<_>) =
+                rows.into_iter().partition(|it| it.1.alarms.contains(Alarms::SOS));
+            self.enter(shard, sos).await;
+            // The cursor follows each slice, so that the records name the rows of only one.
+            let mut slices = BTreeMap::<Slice, Vec<_>>::new();
+            for row in others {
+                slices
+                    .entry(AlarmRow::new(row.1, row.2).slice(&self.settings))
+                    .or_default()
+                    .push(row);
+            }
+            for (slice, rows) in slices {
+                self.enter(shard, rows).await;
+                self.book.lock().move_cursor(shard, slice.min(through));
+            }
             self.book.lock().move_cursor(shard, through);
             self.swept.notify_one();
         }
@@ -254,31 +275,23 @@ impl Keeper<'_> {
         found
             .iter_mut()
             .for_each(|it| it.sender = self.service.alarm_sender(it.vehicle.as_bytes()));
-        let mut rest = found.into_iter().peekable();
-        while rest.peek().is_some() {
-            let decide = |book: &mut Book| {
-                for found in rest.by_ref().take(STEP) {
-                    if !book.is_decided(&found) && book.needs_track(&found) {
-                        waiting.push(found);
-                    } else {
-                        book.decide(&*rules, &found, &[]);
-                    }
-                }
-            };
-            self.write(is_sos, decide).await;
-        }
+        let decide = |book: &mut Book, found: Found| {
+            if !book.is_decided(&found) && book.needs_track(&found) {
+                waiting.push(found);
+            } else {
+                book.decide(&*rules, &found, &[]);
+            }
+        };
+        self.write(is_sos, found, decide).await;
         if waiting.is_empty() {
             return;
         }
         let tracks = self.places.at_once(&waiting).await;
-        for step in waiting.chunks(STEP) {
-            let decide = |book: &mut Book| {
-                for found in step {
-                    book.decide(&*rules, found, tracks.get(&found.vehicle).map_or(&[], |it| it));
-                }
-            };
-            self.write(is_sos, decide).await;
-        }
+        let decide = |book: &mut Book, at: usize| {
+            let found = &waiting[at];
+            book.decide(&*rules, found, tracks.get(&found.vehicle).map_or(&[], |it| it));
+        };
+        self.write(is_sos, Vec::from_iter(0..waiting.len()), decide).await;
         let is_unsure = |it: &Found| {
             let track = tracks.get(&it.vehicle).map_or(&[][..], |it| it);
             it.row.fix.is_unplaced() && !self.places.is_placed(track, it.row.time_ms(&settings))
@@ -307,14 +320,14 @@ impl Keeper<'_> {
                 return self.unplaced.send_modify(|it| it.push_back(vehicle.clone()));
             };
             let (rules, now_ms) = (self.rules().await, self.service.now_ms());
-            let place = |book: &mut Book| {
+            let place = |book: &mut Book, vehicle: Vehicle| {
                 // A press that has come meanwhile has a search of its own.
                 book.amend(&*rules, &vehicle, |sheet, terms| {
                     (sheet.unplaced_ms() == Some(time_ms))
                         .then(|| sheet.place(terms, &track, now_ms))?
                 })
             };
-            self.write(false, place).await;
+            self.write(false, vec![vehicle.clone()], place).await;
         };
         stream::unfold((), next).for_each_concurrent(SEARCHES_MAX, seek).await;
         unreachable!("it waits for more for ever")
@@ -356,15 +369,11 @@ impl Keeper<'_> {
             return;
         }
         let (rules, tracks) = tokio::join!(self.rules(), self.places.recent(quiet.clone()));
-        for step in quiet.chunks(STEP) {
-            let end = |book: &mut Book| {
-                for vehicle in step {
-                    let last = tracks.get(vehicle).and_then(|it| it.last()).map(|it| it.point);
-                    book.amend(&*rules, vehicle, |it, terms| it.end(terms, due(it)?, last));
-                }
-            };
-            self.write(false, end).await;
-        }
+        let end = |book: &mut Book, vehicle: Vehicle| {
+            let last = tracks.get(&vehicle).and_then(|it| it.last()).map(|it| it.point);
+            book.amend(&*rules, &vehicle, |it, terms| it.end(terms, due(it)?, last));
+        };
+        self.write(false, quiet, end).await;
     }
 
     /// A mute runs out with no change of the rules, so muted alerts are always looked at.
@@ -375,37 +384,25 @@ impl Keeper<'_> {
         for is_sos in [true, false] {
             let is_wanted =
                 |it: &Assessment| (has_changed || is_muted(it)) && has_sos(it) == is_sos;
-            for step in self.vehicles(|it| it.open().is_some_and(is_wanted)).chunks(STEP) {
-                let review = |book: &mut Book| {
-                    let now_ms = rules.present_ms(self.service.now_ms());
-                    for vehicle in step {
-                        book.amend(rules, vehicle, |it, terms| it.review(terms, now_ms));
-                    }
-                };
-                self.write(is_sos, review).await;
-            }
+            let review = |book: &mut Book, vehicle: Vehicle| {
+                let now_ms = rules.present_ms(self.service.now_ms());
+                book.amend(rules, &vehicle, |it, terms| it.review(terms, now_ms));
+            };
+            self.write(is_sos, self.vehicles(|it| it.open().is_some_and(is_wanted)), review).await;
         }
     }
 
     async fn make_room(&self, rules: &Rules, through: Slice) {
         let mut leaving = self.vehicles(|it| it.is_spent(&self.settings, through));
         leaving.extend(self.book.lock().excess(SHEETS_BYTES_MAX));
-        for step in leaving.chunks(STEP) {
-            let forget = |book: &mut Book| {
-                for vehicle in step {
-                    // An alert that begins after this must not get the ID of the one that ends here.
-                    let is_past =
-                        book.sheet(vehicle).is_some_and(|it| it.slice() <= book.finished());
-                    if is_past && book.is_settled(vehicle) {
-                        book.amend(rules, vehicle, |it, terms| {
-                            it.end(terms, terms.open_from, None)
-                        });
-                        book.forget(vehicle);
-                    }
-                }
-            };
-            self.write(false, forget).await;
-        }
+        let forget = |book: &mut Book, vehicle: Vehicle| {
+            // An alert that begins after this must not get the ID of the one that ends here.
+            if book.sheet(&vehicle).is_some_and(|it| it.slice() <= book.finished()) {
+                book.amend(rules, &vehicle, |it, terms| it.end(terms, terms.open_from, None));
+                book.forget(&vehicle);
+            }
+        };
+        self.write(false, leaving, forget).await;
     }
 }
 

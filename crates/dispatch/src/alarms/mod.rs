@@ -1,6 +1,7 @@
 //! The ledger of trackers' alarms, and how boards, webhooks and triage read it.
 
 mod book;
+mod decided;
 mod keeper;
 mod places;
 #[cfg(test)]

@@ -289,6 +289,70 @@ fn a_flood_gets_retry_and_delays_neither_its_own_positions_nor_another_tokens_so
 }
 
 #[test]
+fn a_flood_gives_no_final_refusal_to_an_sos_from_an_unset_clock() {
+    runner::run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        pass(&cluster, 60).await;
+        let mut flood = FixBatch::default();
+        for number in 0..=2_000 {
+            flood.push_any(format!("v{number}").as_bytes(), &sos_at(946_684_800_000)).unwrap();
+        }
+        let verdicts = cluster.node(0).unwrap().ingest("fleet", flood).await.verdicts;
+        assert_eq!([verdicts[0], verdicts[2_000]], [Verdict::Kept, Verdict::Deferred]);
+    });
+}
+
+/// With the second seed, another keeper takes over amid the backlog.
+#[test]
+fn long_backlogs_of_a_state_are_decided_once_and_stop_no_sos() {
+    runner::run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let (node, mut duties) = (cluster.node(0).unwrap(), start_all(&cluster));
+        let shard_of = |name: &String| node.alarm_shards_of(name.as_bytes());
+        pass(&cluster, 60).await;
+        let names = (0..).map(|it| format!("t{it}"));
+        let trucks =
+            Vec::from_iter(names.filter(|it| shard_of(it) == shard_of(&"t0".into())).take(64));
+        let tags = String::from_iter(trucks.iter().map(|it| format!("{it},true\n")));
+        node.change_records(Tags::from_csv(&format!("vehicle,watched\n{tags}")).records())
+            .await
+            .unwrap();
+        next_slice(&cluster).await;
+
+        let (now_ms, alarms) = (cluster.now_ms(), Alarms::parse(b"powerCut"));
+        for gateway in 0..3 {
+            let mut backlog = FixBatch::default();
+            for row in 2_000 * gateway..2_000 * (gateway + 1) {
+                let fix = Fix { alarms, ..sos_at(now_ms - 200_000 - (6_000 - row) * 5_000) };
+                trucks.iter().for_each(|it| backlog.push(it.as_bytes(), &fix).unwrap());
+            }
+            let kept = cluster.node(gateway as usize).unwrap().ingest("fleet", backlog).await;
+            assert!(kept.verdicts.iter().all(|it| *it == Verdict::Kept));
+        }
+        while seed == 1 && store::raw(&*node, "alarm-rows/").await.unwrap().len() < 3 {
+            sleep(seconds(0.001)).await;
+        }
+        if seed == 1 {
+            duties.clear();
+            duties.extend(start_all(&cluster));
+        }
+        pass(&cluster, 30).await;
+        assert!(send(&*node, "lone", sos_at(cluster.now_ms())).await);
+        pass(&cluster, 60).await;
+
+        let mut raised =
+            Vec::from_iter(alerts(&*node).await.into_iter().map(|it| it.incident.vehicle));
+        assert_eq!(raised.pop().unwrap(), "lone");
+        assert_eq!(raised.len(), trucks.len());
+        assert_eq!(
+            verified_feed(node.clone()).await.iter().filter(|it| it.raised.is_some()).count(),
+            65
+        );
+        assert_eq!(store::raw(&*node, "alarm-rows/").await.unwrap(), []);
+    });
+}
+
+#[test]
 fn an_sos_that_nobody_has_acknowledged_stays_first_after_its_end() {
     runner::run_all(0..1, async |seed| {
         let cluster = Cluster::found(seed, 3).await;

@@ -143,11 +143,11 @@ impl Excess {
         Cow::Owned(stripped)
     }
 
-    /// Has their senders repeat the rows that were [stripped](Self::strip) and then stored.
+    /// Has their senders repeat the rows that were [stripped](Self::strip). No refusal of one is final,
+    /// since with its alarm it may be kept, whatever its time.
     pub fn defer(&self, ingested: &mut Ingested) {
-        use Verdict::{Conflict, Kept, Repeat, Saved};
         for &row in &self.0 {
-            if matches!(ingested.verdicts[row], Saved | Repeat | Kept | Conflict) {
+            if !ingested.verdicts[row].must_be_retried() {
                 ingested.verdicts[row] = Verdict::Deferred;
             }
         }
