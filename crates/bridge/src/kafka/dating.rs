@@ -42,6 +42,6 @@ impl Dating {
         };
         let is_old = Fix::is_credible(record.timestamp, now_ms - Fix::RESENT_WITHIN_MS);
         (fix.has_unset_clock(now_ms) && is_old && is_trusted())
-            .then(|| Fix::unplaced(Some(record.timestamp), fix.alarms))
+            .then_some(Fix { time_ms: record.timestamp, ..*fix })
     }
 }

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use convoy_core::{Alarms, Fix, Millis};
+use convoy_core::{Alarms, Fix, Millis, Point};
 use krafka::testing::{ApiKey, Control, FakeBroker};
 use tokio::time::timeout;
 
@@ -264,6 +264,9 @@ async fn only_a_timeless_alarm_from_before_the_group_is_dated_by_its_producer() 
         assert_eq!(dates(&first, unset_ms), [Some(old_ms), None, None, None]);
     }
     assert_eq!(dates(&first, Some(NOW_MS)), [None; 4]);
+    let placed =
+        |time_ms| Fix { alarms: Alarms::SOS, ..Fix::new(time_ms, Point::from_degrees(50.0, 8.0)) };
+    assert_eq!(first.redate(&placed(315_964_920_000), &records[0], NOW_MS), Some(placed(old_ms)));
     let place = krafka::consumer::TopicPartition::new(TOPIC, 0);
     consumer.commit_offsets([(place, krafka::consumer::OffsetAndMetadata::new(1))]).await.unwrap();
     let later = dating::Dating::ask(&scene.member, &scene.topics).await.unwrap();

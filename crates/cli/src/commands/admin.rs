@@ -211,6 +211,15 @@ pub fn parse_period_s(text: &str) -> Result<u64, &'static str> {
     match text.parse().and_then(|span: Span| span.total(in_seconds)) {
         // `6m` may well mean months, and what it deletes does not come back.
         Ok(_) if text.ends_with(['m', 'M']) => Err("write `min` for minutes, or months as days"),
+        // Either mark may be meant for thousands, as in `8,760h`.
+        Ok(_)
+            if text
+                .split([',', '.'])
+                .skip(1)
+                .any(|it| it.bytes().take_while(u8::is_ascii_digit).count() == 3) =>
+        {
+            Err("write thousands without a comma or a point")
+        }
         Ok(seconds) if seconds >= 1.0 => Ok(seconds as u64),
         _ => Err("expected a period in weeks, days, hours or less, such as 30d; or `forever`"),
     }
@@ -291,8 +300,9 @@ mod tests {
     fn a_period_is_never_guessed() {
         assert_eq!(parse_period_s("30d"), Ok(30 * 86_400));
         assert_eq!(parse_period_s("90min"), Ok(5400));
+        assert_eq!(parse_period_s("1.5h"), Ok(5400));
         assert_eq!(parse_period_s("forever"), Ok(0));
-        for unclear in ["30", "0s", "-1d", "6m", "6mo", ""] {
+        for unclear in ["30", "0s", "-1d", "6m", "6mo", "8,760h", "1.000h", ""] {
             assert!(parse_period_s(unclear).is_err(), "{unclear}");
         }
     }

@@ -202,7 +202,7 @@ mod tests {
         let (address, delay) = (front.local_addr()?, Duration::from_millis(100));
         let uplink = Uplink { delay, jitter: delay, ..Uplink::default() };
         let uplinks = [(address.ip(), Arc::new(uplink))].into();
-        let network = watch::Sender::new(Network { uplinks, ..Network::default() });
+        let network = watch::Sender::new(Network { uplinks, ..Network::new(HashMap::new(), 0) });
         tokio::spawn(serve(front, node.local_addr()?, network.subscribe()));
         let (said, started) =
             ((0..1_000_000).map(|at| (at % 251) as u8).collect::<Vec<_>>(), Instant::now());

@@ -42,8 +42,8 @@ impl Scenario {
 
     /// How many cores it gets to itself: about twice what it takes, so that it is never short.
     pub fn cores(&self) -> usize {
-        /// For the senders of a flood.
-        const FLOOD_CORES: usize = 3;
+        /// For the senders of a flood, and the check of all that they have saved.
+        const FLOOD_CORES: usize = 5;
         match self.held_cores() {
             _ if self.shape.is_large => usize::MAX,
             0 => self.shape.nodes / 3 + 1,
