@@ -26,7 +26,7 @@ Offsets had caught up about 2 s after an election, or 11 to 15 s if the coordina
 **Tried and failed.** At first a member without partitions joined anew as soon as a broker went. That broke off joins to the new coordinator, and one takeover took 21 s, not 11.
 
 **Cost.** A Metadata request a second for each topic, and a ListOffsets request a second to each broker with a quiet partition.
-The seek forgets the leader epoch, so after an unclean election a truncated log may go unnoticed, as it may after a bridge's restart.
+The seek forgets the leader epoch, which [N1101](N1101-unclean-election-skips-records.md) has since mended.
 
 **What remains.** A broker that hangs holds up a bridge's other partitions until Kafka replaces it, for 10 s at a time. With a new coordinator, `krafka` joins as a new member,
 and the group waits 10 s for the old one. Apache Kafka itself is untested.
