@@ -198,7 +198,8 @@ fn the_folder_of_every_release_opens_whole() {
     }
 }
 
-/// Ten minutes: a detour, a halt, a convoy that disperses, and one that drives on to the end.
+/// Ten minutes: a detour, a halt, a convoy that disperses, one that drives on to the end, and a queue
+/// whose middle falls silent shortly before that.
 fn traffic() -> String {
     const START_MS: i64 = 1_700_000_000_000;
     let mut csv = HEADER.to_owned();
@@ -209,6 +210,12 @@ fn traffic() -> String {
             let lon = 1.0 + f64::from(15 * time_s + 20 * member) / 111e3;
             let time_ms = START_MS + i64::from(time_s) * 1_000;
             writeln!(csv, "{convoy}{member},{time_ms},{lat},{lon:.6}").unwrap();
+        }
+    }
+    for (member, time_s) in (0..24).flat_map(|m| (0..600).step_by(10).map(move |t| (m, t))) {
+        if time_s < 470 || !(10..16).contains(&member) {
+            let (lon, time_ms) = (1.0 + f64::from(15 * member) / 111e3, START_MS + time_s * 1_000);
+            writeln!(csv, "q{member},{time_ms},4,{lon:.6}").unwrap();
         }
     }
     let is_kept = |row: &&str| {
