@@ -128,6 +128,17 @@ test("the timeline has presses and actions in the order of their arrival", async
   assert.match(lines.join("\n"), /^Raised again.*\(arrived late\)\nResolved.*\n.* detected$/);
 });
 
+test("a filter does not hide another truck's SOS in silence", async () => {
+  await visit(url);
+  await page.getByLabel("Vehicle", { exact: true }).fill("nobody");
+  await counted("New", 0);
+  await press("stranger");
+  await page.getByText("The filters hide an SOS").waitFor();
+  await click("Show all");
+  await page.getByText("stranger").first().waitFor();
+  await page.getByText("The filters hide an SOS").waitFor({ state: "hidden" });
+});
+
 test("a mute hides an SOS only if it names it, and its user has been warned", async () => {
   await visit(`${url}/#/incident/${(await waiting("b"))?.id}`);
   await page.locator(".members").getByText("b").waitFor();

@@ -1,13 +1,18 @@
 //! `convoy admin`: operators' orders.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::ensure;
 use convoy_client::{Client, ConnectArgs};
 use convoy_core::SettingsChange;
-use convoy_core::time::rfc3339;
+use convoy_core::time::{TIME_END_MS, rfc3339};
 use convoy_service::Order;
+use futures::TryStreamExt;
 use jiff::{Span, SpanRelativeTo, Unit};
+
+/// An erasure waits no longer to learn whether its vehicle has fixes. It must work while a store is down.
+const LOOK_TIME_MAX: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(mut_args = |arg| arg.global(true))]
@@ -259,13 +264,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::TrustClock => ("the cluster follows its clocks".into(), Order::TrustClock),
         Action::TrustStore => ("uploads go to the nodes' history_store".into(), Order::TrustStore),
         Action::Retain { period, only } => retain(period, only),
-        Action::Erase { vehicle } => {
-            let progress = "`convoy status` says while they are still in files";
-            (
-                format!("the fixes of {vehicle} can no longer be read; {progress}"),
-                Order::Erase { vehicle },
-            )
-        }
+        Action::Erase { vehicle } => return erase(&args.connect.connect()?, vehicle).await,
         Action::TakeOver { without_lease, accept_loss } => {
             let order = Order::TakeOver { without_lease, accept_loss };
             return take_over(&args.connect.connect()?, order).await;
@@ -276,6 +275,33 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     args.connect.connect()?.order(&order).await?;
     eprintln!("{done}");
+    Ok(())
+}
+
+/// The order is given even if no fix is found, since it also binds backups and late arrivals.
+async fn erase(client: &Client, vehicle: String) -> anyhow::Result<()> {
+    let look = async {
+        let mut batches = client.export_of(Some(&vehicle), true, 0, TIME_END_MS).await?;
+        while let Some(batch) = batches.try_next().await? {
+            if !batch.fixes.is_empty() {
+                return Ok(true);
+            }
+        }
+        anyhow::Ok(false)
+    };
+    let had_fixes = tokio::time::timeout(LOOK_TIME_MAX, look).await.ok().and_then(Result::ok);
+    client.order(&Order::Erase { vehicle: vehicle.clone() }).await?;
+    ensure!(
+        had_fixes != Some(false),
+        "the cluster had no fix of {vehicle:?}, so the order has deleted none. Unless it was erased \
+         before, check the ID: a tenant's vehicle is TENANT::ID"
+    );
+    eprintln!(
+        "the fixes of {vehicle} can no longer be read; `convoy status` says while they are still in files"
+    );
+    if had_fixes.is_none() {
+        eprintln!("history could not be searched in time for whether it had any, so check the ID");
+    }
     Ok(())
 }
 

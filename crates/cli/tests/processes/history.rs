@@ -37,6 +37,7 @@ fn one_vehicle_is_exported_found_in_the_alerts_and_erased() {
     site.refuse(&format!("export --url {url} --vehicle {}", "x".repeat(300)), "vehicle");
 
     run(&format!("admin erase {vehicle}"));
+    site.refuse(&format!("admin erase mistyped-{vehicle} --url {url}"), "had no fix");
     assert_eq!(sorted_rows(&run("export")), others);
     assert_eq!(sorted_rows(&run(&format!("export --vehicle {vehicle}"))), [""; 0]);
     site.refuse(&format!("verify --url {url} --from 0"), "have been erased");

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use convoy_api::TriageFeed;
 use convoy_core::{Alarms, Fix, FixBatch, Millis, Point, Verdict};
-use convoy_service::{Order, Service};
-use convoy_simulation::cluster::Cluster;
+use convoy_service::{Order, ReplicaSetStatus, Service};
+use convoy_simulation::cluster::{Cluster, PLAIN_SEEDS};
+use convoy_simulation::traffic::Clients;
 use convoy_simulation::{runner, seconds};
 use convoy_triage::ledger::{AlarmEntry, AlarmNews};
 use convoy_triage::{Assessment, Entry, Rule};
@@ -461,6 +462,49 @@ async fn inflict(cluster: &Cluster, duties: &mut [JoinSet<()>], seed: u64) -> Ve
         }
     }
     outages
+}
+
+#[test]
+fn a_new_board_shows_an_sos_while_an_event_partition_has_no_leader() {
+    // This seed has event partitions.
+    runner::run_all(PLAIN_SEEDS..PLAIN_SEEDS + 1, async |seed| {
+        let cluster = Cluster::found_together(seed, 6).await;
+        let (mut duties, _traffic) = (start_all(&cluster), Clients::start(&cluster, seed));
+        pass(&cluster, 300).await;
+        let logs = cluster.node(0).unwrap().status().await.unwrap().replicas;
+        let holders = |log: &ReplicaSetStatus| {
+            Vec::from_iter((0..6).filter(|it| log.wanted.contains(&cluster.servers[*it].address)))
+        };
+        let control = holders(&logs[0]);
+        let others =
+            |log| Vec::from_iter(holders(log).into_iter().filter(|it| !control.contains(it)));
+        let partitions = logs.iter().filter(|it| it.name.starts_with("annex-"));
+        let victims = partitions.map(others).find(|it| it.len() >= 2).unwrap()[..2].to_vec();
+        for &index in &victims {
+            duties[index].abort_all();
+            cluster.crash(index);
+        }
+        sleep(seconds(5.0)).await;
+        let node = cluster.node(control[0]).unwrap();
+        let mut names = (0..).map(|it| format!("truck-{it}"));
+        let truck = loop {
+            let name = names.next().unwrap();
+            if send(&*node, &name, sos_at(cluster.now_ms())).await {
+                break name;
+            }
+        };
+        let (desk, _board) = desk(&cluster, control[0]).await;
+        sleep(seconds(2.0)).await;
+        assert!(shown(&desk, Section::Attention).await.iter().any(|it| it.members == [&*truck]));
+        assert!(!desk.board.read(Board::is_complete).await.unwrap());
+
+        for index in victims {
+            cluster.start(index).await;
+        }
+        sleep(seconds(60.0)).await;
+        let has_groups = |board: &Board| board.iter().any(|it| it.0.group().is_some());
+        assert!(desk.board.read(has_groups).await.unwrap());
+    });
 }
 
 /// How long a simulated log may take to get a new leader.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use convoy_api::Lane;
 use convoy_core::{Millis, Slice};
-use convoy_service::{Hour, Ledger, LedgerQuery, Result, Service, ServiceError};
+use convoy_service::{ClusterStatus, Hour, Ledger, LedgerQuery, Result, Service, ServiceError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -190,9 +190,12 @@ pub async fn follow(dispatch: Arc<Dispatch>) {
 
 async fn keep_current(dispatch: &Arc<Dispatch>) -> Result<()> {
     let era = dispatch.service.era();
+    if !has_events(&dispatch.service.status().await?) {
+        return do_without_events(dispatch, era).await;
+    }
     // The ledgers are read from the start of the hour in which the board begins.
     let board = match dispatch.service.history_local_ms().filter(|it| *it < 2 * RECENT_MS) {
-        None => first_state(dispatch, None).await?,
+        None => first_state(dispatch, None, Groups::Read).await?,
         Some(local_ms) => tokio::select! {
             board = first_state_from_store(dispatch) => board,
             ended = do_without_store(dispatch, era, local_ms) => return ended,
@@ -207,7 +210,7 @@ async fn keep_current(dispatch: &Arc<Dispatch>) -> Result<()> {
 
 async fn first_state_from_store(dispatch: &Dispatch) -> Beginning {
     loop {
-        match first_state(dispatch, None).await {
+        match first_state(dispatch, None, Groups::Read).await {
             Ok(board) => return board,
             Err(_) => sleep(RECORDS_GAP).await,
         }
@@ -217,8 +220,54 @@ async fn first_state_from_store(dispatch: &Dispatch) -> Beginning {
 /// Keeps a board of what the disks have. It reads no backlog, and so never counts as complete.
 async fn do_without_store(dispatch: &Arc<Dispatch>, era: u64, local_ms: Millis) -> Result<()> {
     sleep(STORE_WAIT).await;
-    build(dispatch, first_state(dispatch, Some(local_ms)).await?).await?;
+    build(dispatch, first_state(dispatch, Some(local_ms), Groups::Read).await?).await?;
     keep_up(dispatch, era).await
+}
+
+/// Whether the feed and the groups can be read: each event partition has a leader.
+fn has_events(status: &ClusterStatus) -> bool {
+    status.replicas.iter().all(|it| it.leader.is_some() || !it.name.starts_with("annex-"))
+}
+
+/// Keeps a board of the ledgers alone, until the events can be read. An SOS needs no more.
+/// It reads no backlog, and so never counts as complete.
+async fn do_without_events(dispatch: &Arc<Dispatch>, era: u64) -> Result<()> {
+    let (service, shared) = (&*dispatch.service, &dispatch.board);
+    let begin = first_state(dispatch, service.history_local_ms(), Groups::None).await?;
+    shared.replace(move || Some(begin())).await;
+    learn_records(dispatch).await?;
+    open(dispatch, shared.work(|board| board.published).await?).await?;
+    let events_return = async {
+        while !service.status().await.is_ok_and(|it| has_events(&it)) {
+            sleep(RECORDS_GAP).await;
+        }
+    };
+    tokio::select! {
+        () = events_return => {}
+        () = follow_ledgers(dispatch, era) => {}
+    }
+    Ok(())
+}
+
+/// Returns when the records have gone back.
+async fn follow_ledgers(dispatch: &Dispatch, era: u64) {
+    let records = async {
+        while dispatch.service.era() == era {
+            sleep(RECORDS_GAP).await;
+            _ = tokio::join!(read_records(dispatch), read_assessments(dispatch));
+        }
+    };
+    let alarms = async {
+        loop {
+            if read_alarms(dispatch, true).await.is_err() {
+                sleep(RETRY_GAP).await;
+            }
+        }
+    };
+    tokio::select! {
+        () = alarms => {}
+        () = records => {}
+    }
 }
 
 async fn keep_up(dispatch: &Arc<Dispatch>, era: u64) -> Result<()> {
@@ -228,20 +277,6 @@ async fn keep_up(dispatch: &Arc<Dispatch>, era: u64) -> Result<()> {
                 Ok(_) => {}
                 Err(expired @ ServiceError::NotFound(_)) => return Err(expired),
                 Err(_) => sleep(RETRY_GAP).await,
-            }
-        }
-    };
-    let records = async {
-        while dispatch.service.era() == era {
-            sleep(RECORDS_GAP).await;
-            _ = tokio::join!(read_records(dispatch), read_assessments(dispatch));
-        }
-        Ok(())
-    };
-    let alarms = async {
-        loop {
-            if read_alarms(dispatch, true).await.is_err() {
-                sleep(RETRY_GAP).await;
             }
         }
     };
@@ -267,8 +302,7 @@ async fn keep_up(dispatch: &Arc<Dispatch>, era: u64) -> Result<()> {
     tokio::select! {
         result = of_the_silent => result,
         result = feed => result,
-        result = alarms => result,
-        result = records => result,
+        () = follow_ledgers(dispatch, era) => Ok(()),
         result = places => result,
     }
 }
@@ -276,19 +310,36 @@ async fn keep_up(dispatch: &Arc<Dispatch>, era: u64) -> Result<()> {
 /// Makes a board that has yet to read the feed.
 type Beginning = Box<dyn FnOnce() -> Board + Send>;
 
+#[derive(Clone, Copy, PartialEq)]
+enum Groups {
+    Read,
+    /// The board stands at the published slice, as if there had been no events.
+    None,
+}
+
 /// Reads the groups of one slice and the records since, from no file that is older than `age_ms_max`.
-async fn first_state(dispatch: &Dispatch, age_ms_max: Option<Millis>) -> Result<Beginning> {
+async fn first_state(
+    dispatch: &Dispatch,
+    age_ms_max: Option<Millis>,
+    groups: Groups,
+) -> Result<Beginning> {
     let service = &*dispatch.service;
     let status = service.status().await?;
-    let settings = status.charter.settings;
-    let oldest = (status.retained_from - 1).min(status.published);
-    let start = oldest.max(status.published - RECENT_MS / settings.slice_ms);
+    let (settings, published) = (status.charter.settings, status.published);
+    let oldest = (status.retained_from - 1).min(published);
+    let start = oldest.max(published - RECENT_MS / settings.slice_ms);
     let filed_from = age_ms_max.map_or(Slice::MIN, |it| settings.slice_of(status.now_ms - it) + 1);
-    let start = start.max(filed_from.min(status.published));
+    let start = start.max(filed_from.min(published));
+    let roster = async {
+        match groups {
+            Groups::Read => losses::groups(dispatch, start).await,
+            Groups::None => Ok(Arc::default()),
+        }
+    };
     let hours = ledger::hour_of(&settings, start)..=Hour::MAX;
     let query = |of| LedgerQuery { hours: hours.clone(), filed_from, ..LedgerQuery::after(of, 0) };
     let (roster, rules, alarms, assessments, (actions, pins)) = tokio::try_join!(
-        losses::groups(dispatch, start),
+        roster,
         dispatch.rules.current(service),
         alarms::find(service, query(Ledger::Alarms)),
         ledger::read(service, query(Ledger::Assessments)),
@@ -304,6 +355,9 @@ async fn first_state(dispatch: &Dispatch, age_ms_max: Option<Millis>) -> Result<
             let needed = if pin.of_alert { pin.slice } else { Slice::MAX };
             id.into_iter().for_each(|id| board.backlog.want(id, needed));
         }
+        if groups == Groups::None {
+            board.advance(&[], published);
+        }
         board
     }))
 }
@@ -316,16 +370,20 @@ async fn build(dispatch: &Arc<Dispatch>, begin: Beginning) -> Result<()> {
     while !read_feed(dispatch, Duration::ZERO).await? {}
     learn_records(dispatch).await?;
     // A convoy may have driven far since its last event.
-    let located = read_places(dispatch).await?;
-    let beats = shared.beat.clone();
+    open(dispatch, read_places(dispatch).await?).await?;
+    tracing::debug!(took = ?began.elapsed(), "built the board");
+    Ok(())
+}
+
+/// Shows the board to the consoles.
+async fn open(dispatch: &Dispatch, located: Slice) -> Result<()> {
+    let beats = dispatch.board.beat.clone();
     let open = move |board: &mut Board| {
         let mut beat = Beat { located, ..Beat::default() };
         beat.renew(board);
         beats.send_replace(Some(beat));
     };
-    shared.work(open).await?;
-    tracing::debug!(took = ?began.elapsed(), "built the board");
-    Ok(())
+    dispatch.board.work(open).await
 }
 
 /// The actions that a query finds, together with the pinned ones, and the pins alone.

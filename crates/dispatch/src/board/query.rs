@@ -187,6 +187,8 @@ pub struct Page {
     pub counts: Counts,
     /// False while some old alerts that nobody has handled are found only by `/v1/search`.
     pub complete: bool,
+    /// How many new alerts with an SOS the filters leave out.
+    pub hidden_sos: usize,
     /// Vehicles that are likely to be a convoy within a minute.
     pub forming: Forming,
     /// Each SOS that nobody has acknowledged, and then the highest priority first. Among equals, open ones first, and then the newest.
@@ -287,7 +289,11 @@ impl Board {
 
     pub fn page(&self, &Listing { ref filter, section, offset, limit }: &Listing) -> Result<Page> {
         let (mut counts, mut found) = (Counts::default(), Vec::new());
+        let is_new_sos =
+            |it: &Incident| it.is_waiting_sos() && Section::of(it) == Some(Section::Attention);
+        let mut hidden_sos = self.incidents.values().filter(|it| is_new_sos(it)).count();
         for (of, entry) in self.matching(filter)? {
+            hidden_sos -= usize::from(is_new_sos(entry.1));
             *match of {
                 Section::Attention => &mut counts.attention,
                 Section::Acknowledged => &mut counts.acknowledged,
@@ -299,7 +305,8 @@ impl Board {
         }
         let shown = first(found, offset.saturating_add(limit)).into_iter().skip(offset);
         let incidents = shown.map(|(id, it)| self.summary(id, it, self.actions_on(id))).collect();
-        Ok(Page { counts, complete: self.is_complete(), forming: self.forming(filter)?, incidents })
+        let (complete, forming) = (self.is_complete(), self.forming(filter)?);
+        Ok(Page { counts, complete, hidden_sos, forming, incidents })
     }
 
     /// The open incidents in view: the first `limit` that somebody has to deal with, and the rest

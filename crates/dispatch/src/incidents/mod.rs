@@ -207,9 +207,12 @@ pub async fn prepare(
     // An alarm is on the boards before its slice is published.
     let is_alarm = |id: &&IncidentId| id.subject.rule() == Some(convoy_triage::Rule::Alarm);
     await_birth(dispatch, ids.iter().rfind(|id| !is_alarm(id)).map_or(0, |id| id.born)).await?;
-    if let Some(alarm) = ids.iter().rfind(is_alarm)
-        && alarm.born >= dispatch.board.read(|it| it.published).await?
-    {
+    // The ledger may decide a press after its slice has been published, so one that the board lacks may be new too.
+    let alarms = Vec::from_iter(ids.iter().filter(is_alarm).cloned());
+    let may_be_new = move |board: &Board| {
+        alarms.iter().any(|id| id.born >= board.published || board.get(id).is_none())
+    };
+    if dispatch.board.read(may_be_new).await? {
         crate::board::catch_up(dispatch).await?;
     }
     let named = ids.clone();

@@ -82,7 +82,13 @@ function filters(signal, map, changed) {
     read();
   };
   [vehicle, tag.element].forEach((control) => afterTyping(control, read));
-  return h("div", "filters", vehicle, kind, zone, tag.element, vehicleLinks(vehicle));
+  const clear = () => {
+    [kind.value, zone.value, vehicle.value] = ["", "", ""];
+    tag.write("");
+    read();
+  };
+  const element = h("div", "filters", vehicle, kind, zone, tag.element, vehicleLinks(vehicle));
+  return { element, clear };
 }
 
 /** The early warnings, in one line under the list, so that its rows keep still. @param {Forming} forming @param {TrafficMap} map */
@@ -121,6 +127,16 @@ export function alertsPage(main, signal) {
     { href: "#/search/new", className: "pager", hidden: true },
     "Older unhandled ones may be missing here. Search for them",
   );
+  const showAll = () => {
+    place.section = "attention";
+    controls.clear();
+  };
+  const hiddenSos = h(
+    "div",
+    { className: "pager problem", role: "alert", hidden: true },
+    h("b", "grow", "The filters hide an SOS."),
+    button("Show all", showAll, "small"),
+  );
   const warned = h("div", "pager forming");
   rows.show([], "Reading the latest alerts…", true);
   let movedAt = -Infinity;
@@ -139,8 +155,8 @@ export function alertsPage(main, signal) {
     refresh();
   };
 
-  /** @param {{counts: Record<Section, number>, complete: boolean, forming: Forming, incidents: Summary[]}} page */
-  const show = ({ counts, complete, forming, incidents }) => {
+  /** @param {{counts: Record<Section, number>, complete: boolean, hidden_sos: number, forming: Forming, incidents: Summary[]}} page */
+  const show = ({ counts, complete, hidden_sos, forming, incidents }) => {
     const { section, offset } = place;
     fill(tabs, tabsOf(counts, go));
     const isFiltered = Object.values(filter).some(Boolean);
@@ -149,6 +165,7 @@ export function alertsPage(main, signal) {
       : SECTIONS.find(([name]) => name === section)?.[2];
     rows.show(incidents, whenEmpty ?? "", counts[section] > incidents.length);
     fill(warned, warnings(forming, map));
+    hiddenSos.hidden = !hidden_sos;
     older.hidden = complete || section !== "attention";
     const end = offset + incidents.length;
     pager.hidden = counts[section] <= PAGE_ROWS && !offset;
@@ -182,13 +199,15 @@ export function alertsPage(main, signal) {
     go({ offset: 0 });
     map.refresh();
   };
+  const controls = filters(signal, map, filtered);
   map.element.append(legend(map));
   main.append(
     h(
       "aside",
       {},
       tabs,
-      filters(signal, map, filtered),
+      controls.element,
+      hiddenSos,
       readOnlyHint(),
       rows.bar,
       list,
