@@ -262,8 +262,8 @@ impl Service for Node {
     }
 
     async fn append(&self, changes: Vec<RecordChange>, append: Append) -> Result<()> {
-        let call = AppendEntries::new(ChangeRecords::new(&self.control, changes)?, append)?;
-        Ok(self.base.ask(CONTROL, &call).await?)
+        let call = AppendEntries::new(ChangeRecords::new(&self.control, changes), append)?;
+        Ok(self.base.ask_to_store(CONTROL, &call, call.payload_bytes()).await?)
     }
 
     fn drawer(&self) -> Option<&dyn convoy_service::Drawer> {
@@ -285,7 +285,8 @@ impl Service for Node {
     }
 
     async fn change_records(&self, changes: Vec<RecordChange>) -> Result<()> {
-        Ok(self.base.ask(CONTROL, &ChangeRecords::new(&self.control, changes)?).await?)
+        let call = ChangeRecords::new(&self.control, changes);
+        Ok(self.base.ask_to_store(CONTROL, &call, call.payload_bytes()).await?)
     }
 
     async fn add_route_inputs(&self, inputs: Vec<RouteInput>) -> Result<()> {

@@ -19,6 +19,9 @@ impl Record {
     pub const TOKEN_PREFIX: &str = "token/";
     /// Its version changes with every revocation, and every change of the identity provider.
     pub const TOKENS_HEAD: &str = "tokens";
+    /// Triage's checkpoint. It takes none of the store's room, since all alerts wait for it and nobody
+    /// can make it smaller. Triage's own limits bound it.
+    pub const TRIAGE_PREFIX: &str = "triage-state/";
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,7 +9,9 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use convoy_core::Slice;
-use convoy_service::{Append, Ledger, LedgerEntry, RecordChange, Result, Service, ServiceError};
+use convoy_service::{
+    Append, Ledger, LedgerEntry, Record, RecordChange, Result, Service, ServiceError,
+};
 use convoy_triage::{Changes, Machine};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +19,8 @@ use super::inputs::Ending;
 use crate::store;
 
 pub const HEAD_KEY: &str = "triage";
-const PART_PREFIX: &str = "triage-part/";
+/// Releases before the sixth cluster version wrote under the second, where parts fill the store.
+const PART_PREFIXES: [&str; 2] = [Record::TRIAGE_PREFIX, "triage-part/"];
 /// A write stays small, so that no slice waits long behind it.
 const PART_BYTES: usize = 256 << 10;
 /// The most saves that a successor has to read.
@@ -56,8 +59,8 @@ fn name((term, number): Part) -> String {
     format!("{term}-{number}")
 }
 
-fn key(part: Part) -> String {
-    format!("{PART_PREFIX}{}", name(part))
+fn removals(name: &str) -> [RecordChange; 2] {
+    PART_PREFIXES.map(|prefix| store::remove(format!("{prefix}{name}")))
 }
 
 fn unreadable() -> ServiceError {
@@ -91,8 +94,12 @@ pub async fn peek(service: &dyn Service) -> Result<Option<Machine>> {
 }
 
 async fn parts(service: &dyn Service) -> Result<BTreeMap<String, Bytes>> {
-    let parts = store::all::<Bytes>(service, PART_PREFIX).await?.into_iter();
-    Ok(parts.map(|it| (it.name, it.value)).collect())
+    let mut parts = BTreeMap::new();
+    for prefix in PART_PREFIXES {
+        let stored = store::all::<Bytes>(service, prefix).await?;
+        parts.extend(stored.into_iter().map(|it| (it.name, it.value)));
+    }
+    Ok(parts)
 }
 
 /// Takes the parts of a head's saves.
@@ -113,7 +120,7 @@ impl Checkpoint {
         let entries = |part| store::from_bytes(&read(part)?).ok_or_else(unreadable);
         let outbox = head.outbox.iter().map(entries).collect::<Result<_>>()?;
 
-        let unlisted = parts.keys().map(|name| store::remove(format!("{PART_PREFIX}{name}")));
+        let unlisted = parts.keys().flat_map(|name| removals(name));
         let mut checkpoint = Self { head, version };
         checkpoint.head.last_part = (checkpoint.head.last_part.0 + 1, 0);
         checkpoint.swap(service, unlisted.collect(), Vec::new()).await?;
@@ -155,7 +162,8 @@ impl Checkpoint {
 
     fn part(&mut self, bytes: &[u8]) -> (Part, RecordChange) {
         self.head.last_part.1 += 1;
-        (self.head.last_part, store::put(key(self.head.last_part), &Bytes::copy_from_slice(bytes)))
+        let key = format!("{}{}", Record::TRIAGE_PREFIX, name(self.head.last_part));
+        (self.head.last_part, store::put(key, &Bytes::copy_from_slice(bytes)))
     }
 
     /// Commits the state after a slice, the entries up to there, and some other changes. After a
@@ -182,7 +190,7 @@ impl Checkpoint {
             head.began = slice;
         }
         if is_whole {
-            changes.extend(head.saves.drain(..).flatten().map(|it| store::remove(key(it))));
+            changes.extend(head.saves.drain(..).flatten().flat_map(|it| removals(&name(it))));
             head.bytes = [0; 2];
         }
         head.bytes[usize::from(!is_whole)] += bytes.len();
@@ -194,8 +202,8 @@ impl Checkpoint {
 
     async fn flush(&mut self, service: &dyn Service, outbox: Vec<Vec<LedgerEntry>>) -> Result<()> {
         for entries in outbox {
-            let sent = self.head.outbox.pop_front().map(|it| store::remove(key(it)));
-            self.swap(service, Vec::from_iter(sent), entries).await?;
+            let sent = self.head.outbox.pop_front().into_iter();
+            self.swap(service, sent.flat_map(|it| removals(&name(it))).collect(), entries).await?;
         }
         Ok(())
     }
@@ -227,7 +235,7 @@ impl Checkpoint {
     }
 }
 
-/// Cuts entries into runs of about a part's size.
+/// Cuts entries into runs of about a part's size. A large entry stays whole.
 pub fn runs(entries: Vec<LedgerEntry>) -> Vec<Vec<LedgerEntry>> {
     let (mut runs, mut bytes) = (Vec::<Vec<_>>::new(), PART_BYTES);
     for entry in entries {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use convoy_api::{TriageFeed, Triaged};
 use convoy_core::{Fix, FixBatch, Millis, Point, Slice, SliceEvents};
-use convoy_service::Service;
+use convoy_service::{Ledger, LedgerEntry, LedgerQuery, Service};
 use convoy_simulation::cluster::Cluster;
 use convoy_simulation::{runner, seconds, traffic};
 use convoy_triage::{Entry, Local, Rule, Weights};
@@ -15,6 +15,7 @@ use rand::prelude::*;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use super::checkpoint::{Checkpoint, Save};
 use super::inputs;
 use crate::input::stamp;
 use crate::rules::mutes::Mute;
@@ -257,5 +258,34 @@ fn the_last_minute_of_the_last_watch_is_judged_by_triage_that_is_behind() {
         let rules = raised.map(|it| it.assessment.incident.subject.rule());
         assert_eq!(Vec::from_iter(rules), [Some(Rule::Entry)]);
         assert_eq!(found, replay(&*node, last).await);
+    });
+}
+
+/// A crowd's alert names all its members, and an input all the watched vehicles that were refused.
+#[test]
+fn entries_of_any_size_are_committed_and_outlast_a_restart() {
+    runner::run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let node = cluster.node(0).unwrap();
+        let entry = |mib: u8| LedgerEntry {
+            hour: Some(0),
+            key: String::new(),
+            value: vec![mib; usize::from(mib) << 20].into(),
+        };
+        let (mut checkpoint, _) = Checkpoint::take_over(&*node).await.unwrap();
+        checkpoint.enter(&*node, vec![entry(5)], Default::default()).await.unwrap();
+        let mut machine = Local::new(&cluster.charter().settings, 0);
+        let save = (1, Save::of(machine.machine(), true));
+        checkpoint.commit(&*node, save, vec![entry(5), entry(9)], Vec::new()).await.unwrap();
+
+        (0..3).for_each(|index| cluster.crash(index));
+        futures::future::join_all((0..3).map(|index| cluster.start(index))).await;
+        cluster.heal().await;
+        for (ledger, mibs) in [(Ledger::Inputs, &[5][..]), (Ledger::Assessments, &[5, 9])] {
+            let (node, query) = (cluster.node(0).unwrap(), LedgerQuery::after(ledger, 0));
+            let found = crate::ledger::scan(&*node, query, |_, it| Some(it.value.clone()));
+            let expected = mibs.iter().map(|it| entry(*it).value);
+            assert!(found.await.unwrap().entries.into_iter().eq(expected), "{ledger:?}");
+        }
     });
 }

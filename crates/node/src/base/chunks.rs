@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::Env;
-use crate::codec::{decode, encode, entry, split_entry};
+use crate::codec::{decode, encode, split_entry};
 
 /// Far more than a usual slice of 2M vehicles puts in any entry.
 pub const CHUNK_BYTES: usize = 8 << 20;
@@ -63,10 +63,10 @@ impl Proposer {
         command: &impl Serialize,
         payload: &[u8],
     ) -> Result<Bytes, ProposeError> {
-        if payload.len() <= self.chunk_bytes {
-            return self.replica.propose(entry(command, payload)).await;
-        }
         let command = encode(command);
+        if payload.len() <= self.chunk_bytes && command.len() <= CHUNK_BYTES {
+            return self.replica.propose([&command, payload].concat().into()).await;
+        }
         let mut rest = Buf::chain(&command[..], payload);
         let mut id = self.last_command.lock().await;
         id.1 += 1;
@@ -154,6 +154,7 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+    use crate::codec::entry;
 
     /// Replies with the command, and makes a checkpoint when told to.
     struct Echo;

@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Command;
 use super::ControlNode;
-use super::records::{CHANGE_BYTES_MAX, ChangeRecords, OWN_BYTES_MAX, Records, STORE_BYTES_MAX};
+use super::records::{ChangeRecords, OWN_BYTES_MAX, Records, STORE_BYTES_MAX};
 use crate::codec::{decode_stored, encode};
 use crate::history::read::read_file;
 use crate::rpc::{Call, Result, unavailable};
@@ -25,6 +25,9 @@ use crate::topology::CONTROL;
 
 /// The first byte of a file.
 const FILE_VERSION: u8 = 1;
+/// The most that a person's change holds, of records and of entries. The cluster's own writes have any
+/// size, since it would repeat a refused one for ever. The log takes a long one in chunks.
+const CHANGE_BYTES_MAX: usize = 4 << 20;
 /// The room for the service's actions between two filings.
 const OPEN_BYTES_MAX: usize = 64 << 20;
 /// The second half of that is kept for people's decisions, which are no larger than this.
@@ -268,11 +271,16 @@ pub struct AppendEntries(ChangeRecords, Append);
 
 impl AppendEntries {
     pub fn new(changes: ChangeRecords, append: Append) -> convoy_service::Result<Self> {
-        if bytes_of(&append.entries) > CHANGE_BYTES_MAX {
+        let bytes = changes.bytes().max(bytes_of(&append.entries));
+        if append.ledger == Ledger::Actions && bytes > CHANGE_BYTES_MAX {
             let limit = CHANGE_BYTES_MAX >> 20;
-            return Err(ServiceError::Rejected(format!("one append holds at most {limit} MiB")));
+            return Err(ServiceError::Rejected(format!("one change holds at most {limit} MiB")));
         }
         Ok(Self(changes, append))
+    }
+
+    pub fn payload_bytes(&self) -> usize {
+        self.0.payload_bytes() + bytes_of(&self.1.entries)
     }
 }
 

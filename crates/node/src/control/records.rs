@@ -20,7 +20,6 @@ use crate::topology::CONTROL;
 pub const STORE_BYTES_MAX: usize = 128 << 20;
 /// The cluster's own go on, so that no setting leaves triage or a webhook without room for its state.
 pub const OWN_BYTES_MAX: usize = 224 << 20;
-pub const CHANGE_BYTES_MAX: usize = 4 << 20;
 const PAGE_RECORDS_MAX: usize = 10_000;
 /// How many changes are remembered, so that a repeat after a failover is not made twice.
 const TOKENS_KEPT: usize = 4096;
@@ -38,7 +37,8 @@ pub struct Records {
 
 /// The past has a limit of its own, so that a deletion always makes room.
 fn bytes_counted(key: &str, value: &Bytes) -> usize {
-    if key.starts_with(PastKey::PREFIX) { 0 } else { key.len() + value.len() }
+    let is_apart = key.starts_with(PastKey::PREFIX) || key.starts_with(Record::TRIAGE_PREFIX);
+    if is_apart { 0 } else { key.len() + value.len() }
 }
 
 fn bytes_added(changes: &[RecordChange]) -> usize {
@@ -167,14 +167,16 @@ pub struct ChangeRecords {
 }
 
 impl ChangeRecords {
-    pub fn new(node: &ControlNode, changes: Vec<RecordChange>) -> convoy_service::Result<Self> {
-        if bytes_added(&changes) > CHANGE_BYTES_MAX {
-            let limit = CHANGE_BYTES_MAX >> 20;
-            return Err(ServiceError::Rejected(format!("one change holds at most {limit} MiB")));
-        }
-        Ok(Self { token: node.token(), changes })
+    pub fn new(node: &ControlNode, changes: Vec<RecordChange>) -> Self {
+        Self { token: node.token(), changes }
     }
 
+    /// With those that take no room.
+    pub fn payload_bytes(&self) -> usize {
+        self.changes.iter().filter_map(|it| it.value.as_ref()).map(Bytes::len).sum()
+    }
+
+    /// The room that it takes.
     pub fn bytes(&self) -> usize {
         bytes_added(&self.changes)
     }
@@ -230,6 +232,16 @@ mod tests {
         let expected = [(10, "".into()), (30, "a".into()), (40, "b".into())];
         assert_eq!(Vec::from_iter(records.under("", None).map(kept)), expected);
         assert_eq!(records.bytes, 0);
+    }
+
+    #[test]
+    fn triage_can_save_its_state_in_a_full_store() {
+        let (mut records, value) = (Records::default(), Some(Bytes::from("1234")));
+        let mut put = |number, key: &str| {
+            let change = RecordChange { key: key.into(), if_version: None, value: value.clone() };
+            records.change_within(ChangeRecords::numbered(number, vec![change]), 5).is_ok()
+        };
+        assert_eq!([put(1, "a"), put(2, "b"), put(3, "triage-state/1-1")], [true, false, true]);
     }
 
     #[test]

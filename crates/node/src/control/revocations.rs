@@ -95,6 +95,6 @@ impl Call for RevokeAgain {
         tracing::warn!(tokens = changes.len(), "revoking again what the journals have");
         let (key, value) = (Record::TOKENS_HEAD.into(), Some("1".into()));
         changes.push(RecordChange { key, if_version: None, value });
-        control.propose(&Command::Change(ChangeRecords::new(node, changes)?, None), &[]).await
+        control.propose(&Command::Change(ChangeRecords::new(node, changes), None), &[]).await
     }
 }

@@ -384,4 +384,15 @@ impl BaseNode {
     pub(crate) async fn ask<C: Tagged>(&self, group: GroupId, call: &C) -> Result<C::Reply> {
         self.call_group(group, call, Bytes::new(), PATIENCE).await
     }
+
+    /// The same, with time enough for the log to take so many bytes.
+    pub(crate) async fn ask_to_store<C: Tagged>(
+        &self,
+        group: GroupId,
+        call: &C,
+        bytes: usize,
+    ) -> Result<C::Reply> {
+        let patience = super::chunks::scale_patience(PATIENCE, bytes);
+        self.call_group(group, call, Bytes::new(), patience).await
+    }
 }
