@@ -182,8 +182,10 @@ impl Model {
             ..Ask::default()
         };
         let [mut plain, mut found] = [(); 2].map(|()| Collector::new(settings, ask.clone()));
-        self.vehicles_of(shard).for_each(|vehicle| plain.count(&view(vehicle), || vehicle.clone()));
-        shard.collect_counts(0..shard.slots(), &mut found);
+        self.vehicles_of(shard).for_each(|vehicle| plain.count(vehicle, &view(vehicle)));
+        for vehicle in shard.count_those_aside(0..shard.slots(), &mut found) {
+            found.count(&vehicle, &shard.track_for(&vehicle, &ask));
+        }
         assert_eq!(found.finish(true), plain.finish(true));
     }
 

@@ -73,8 +73,9 @@ pub struct Round {
 
 /// What an answer is awaited for.
 enum Stage {
-    /// Some standing groups, each with the members that are looked up.
-    Tracks(Vec<(GroupId, Vec<Vehicle>)>),
+    /// Some standing groups, each with the members that are looked up, and all the vehicles that
+    /// are wanted for anything but their guards.
+    Tracks(Vec<(GroupId, Vec<Vehicle>)>, Vec<Vehicle>),
     /// Those around each place: first the standing groups', and then the alerts'.
     Surroundings(Vec<(GroupId, Look)>, Vec<(IncidentId, Point)>),
     Approaches,
@@ -324,9 +325,9 @@ impl Machine {
         vehicles.extend(state.callers_due(slice).chain(state.followers()));
         vehicles.extend(stands.iter().flat_map(|it| &it.1).cloned());
         vehicles.extend(round.partings.iter().flat_map(|it| &round.group(&it.0).vehicles).cloned());
-        vehicles.extend(round.patrol.vehicles.iter().chain(&round.patrol.released).cloned());
-        vehicles.extend(round.patrol.leaving.iter().cloned());
-        ask.vehicles = vehicles.into_iter().collect();
+        let Patrol { vehicles: guarded, released, leaving, .. } = &round.patrol;
+        ask.vehicles =
+            vehicles.iter().chain(guarded).chain(released).chain(leaving).cloned().collect();
         ask.with_refused = intake == Intake::Refusing;
         ask.with_alarms = !state.guards.is_empty() || !round.patrol.vehicles.is_empty();
         // A watched vehicle that reported at the last slice's end was not remembered, so its
@@ -344,7 +345,7 @@ impl Machine {
             ask.times_ms.start =
                 from_ms.clamp(ask.times_ms.start - OPEN_MS_MAX, ask.times_ms.start);
         }
-        Turn { state, round, stage: Stage::Tracks(stands), ask }
+        Turn { state, round, stage: Stage::Tracks(stands, vehicles), ask }
     }
 
     /// Takes the next slice, which has no alarms, for a caller that has the fixes at hand.
@@ -384,11 +385,11 @@ impl Turn {
     pub fn answer(mut self: Box<Self>, evidence: Evidence, earlier: Earlier) -> Step {
         let Self { state, round, stage, ask } = &mut *self;
         (*stage, *ask) = match std::mem::replace(stage, Stage::Speeds) {
-            Stage::Tracks(stands) => {
+            Stage::Tracks(stands, vehicles) => {
                 state.keep_watch(round, &evidence);
                 state.end_silences(round);
                 state.patrol(round, &evidence);
-                round.tracks = evidence.tracks;
+                round.tracks = evidence.tracks_of(&vehicles);
                 // Only the watched vehicles may have needed more than the usual view.
                 let from_ms = round.end_ms() - VIEW_MS;
                 round.tracks.retain(|_, track| {
@@ -418,7 +419,7 @@ impl Turn {
                 (Stage::Approaches, first_day::ask_for_approaches(round))
             }
             Stage::Approaches => {
-                state.weigh_approaches(round, &evidence.tracks);
+                state.weigh_approaches(round, &evidence.all_tracks());
                 state.inquire(round)
             }
             Stage::Inquiry(inquiry) => {
@@ -426,7 +427,7 @@ impl Turn {
                 state.inquire(round)
             }
             Stage::Speeds => {
-                state.raise_silences(round, &evidence.tracks);
+                state.raise_silences(round, &evidence.all_tracks());
                 let entries = state.conclude(round, earlier);
                 let machine = Machine { state: self.state, roster: self.round.roster };
                 return Step::Done(Box::new(machine), entries);

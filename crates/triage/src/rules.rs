@@ -39,6 +39,11 @@ pub trait Rules: Send + Sync {
         self.zones_of(place, time_ms).iter().any(|it| it == zone)
     }
 
+    /// How the outline that a zone had at some time lies to the area between two corners.
+    fn zone_cover(&self, _zone: &str, _corners: [Point; 2], time_ms: Millis) -> Cover {
+        Cover { span_ms: time_ms..time_ms + 1, holds_all: None }
+    }
+
     fn zone_name<'a>(&'a self, zone: &'a str, _time_ms: Millis) -> &'a str {
         zone
     }
@@ -78,6 +83,14 @@ impl dyn Rules + '_ {
         let mut all = all.into_iter().peekable();
         all.peek().is_some() && all.all(|it| self.mutes_vehicle(it, at_ms))
     }
+}
+
+/// How one outline of a zone lies to an area.
+pub struct Cover {
+    /// A time in which the zone had this outline.
+    pub span_ms: Range<Millis>,
+    /// Whether it holds all of the area or none. `None` if its edge may pass through.
+    pub holds_all: Option<bool>,
 }
 
 /// One vehicle's tags. A word that is not known is empty.

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use convoy_core::evidence::{Ask, Evidence, Tracks};
+use convoy_core::evidence::{Ask, Evidence, PackedTrack, Tracks};
 use convoy_core::{Fix, Millis, Settings, Vehicle};
 use serde::{Deserialize, Serialize};
 
@@ -238,7 +238,7 @@ impl State {
         for vehicle in guarded {
             let before = known(vehicle);
             let mut watch = before.cloned().unwrap_or_default();
-            let seen = tracks(vehicle).map_or(&[][..], |it| it);
+            let seen = tracks(vehicle).map(PackedTrack::unpack).unwrap_or_default();
             let (past, later) =
                 seen.split_at(seen.partition_point(|it| it.time_ms < round.end_ms()));
             if !past.is_empty() {

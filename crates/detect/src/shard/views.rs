@@ -35,18 +35,12 @@ impl Shard {
         Window { view_from_ms, seen_end_ms, ..self.window() }
     }
 
-    fn view_for(&self, slot: Slot, ask: &Ask) -> Vec<Fix> {
+    /// Those of a vehicle's fixes that a question allows.
+    pub fn track_for(&self, vehicle: &Vehicle, ask: &Ask) -> Vec<Fix> {
+        let Some(slot) = self.fleet.find(vehicle.as_bytes()) else { return Vec::new() };
         let mut view = self.fleet.fixes(slot, &self.rule).view(&self.window_for(ask));
         view.truncate(view.partition_point(|fix| fix.time_ms < ask.times_ms.end));
         view
-    }
-
-    /// Hands over the tracks of some vehicles.
-    pub fn collect_tracks(&self, vehicles: &[Vehicle], collector: &mut Collector) {
-        for vehicle in vehicles {
-            let Some(slot) = self.fleet.find(vehicle.as_bytes()) else { continue };
-            collector.keep(vehicle, self.view_for(slot, collector.ask()));
-        }
     }
 
     /// The recent fixes of each vehicle that has one in some slices, and also has `quiet` of those
@@ -93,8 +87,13 @@ impl Shard {
         doubtful.into_iter().filter(pauses).map(track)
     }
 
-    /// Has the vehicles in some slots counted.
-    pub fn collect_counts(&self, slots: Range<usize>, collector: &mut Collector) {
+    /// Counts the vehicles in some slots that are [aside](Collector::count_if_aside), and gives the others.
+    pub fn count_those_aside(
+        &self,
+        slots: Range<usize>,
+        collector: &mut Collector,
+    ) -> Vec<Vehicle> {
+        let mut others = Vec::new();
         let (window, until_ms) = (self.window_for(collector.ask()), collector.ask().times_ms.end);
         let (mut slots, mut found) = (slots.start..slots.end.min(self.slots()), Vec::new());
         while !slots.is_empty() {
@@ -107,10 +106,11 @@ impl Shard {
             for Nearest { slot, fixes, len } in &found {
                 let vehicle = &self.fleet.records[*slot as usize].vehicle;
                 if !collector.count_if_aside(&fixes[..*len], vehicle) {
-                    collector.count(&self.view_for(*slot, collector.ask()), || vehicle.clone());
+                    others.push(vehicle.clone());
                 }
             }
         }
+        others
     }
 
     /// Adds to `found` those of some slots of one page that have a fix in the view before `until_ms`.

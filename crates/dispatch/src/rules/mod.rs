@@ -34,7 +34,7 @@ use std::sync::Arc;
 use convoy_api::{Change, Lane};
 use convoy_core::{Alarms, Millis, Point, Vehicle};
 use convoy_service::{Phrase, RecordChange, Result, Service};
-use convoy_triage::{At, Orders, Weights};
+use convoy_triage::{At, Cover, Orders, Weights};
 
 use self::assignments::Assignments;
 use self::mutes::Mute;
@@ -209,6 +209,15 @@ impl convoy_triage::Rules for Rules {
 
     fn zone_holds(&self, zone: &str, place: Point, time_ms: Millis) -> bool {
         self.zone_held(zone, place, time_ms)
+    }
+
+    fn zone_cover(&self, zone: &str, corners: [Point; 2], time_ms: Millis) -> Cover {
+        match self.outlines.with_span(zone, time_ms) {
+            Some((it, span_ms)) => {
+                Cover { span_ms, holds_all: it.zone.shape.contains_all(corners) }
+            }
+            None => Cover { span_ms: Millis::MIN..Millis::MAX, holds_all: Some(false) },
+        }
     }
 
     fn zone_name<'a>(&'a self, zone: &'a str, time_ms: Millis) -> &'a str {

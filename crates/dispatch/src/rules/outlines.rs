@@ -50,8 +50,17 @@ impl Outlines {
 
     /// A zone at an instant. Before it was drawn it has its first outline, and once it is deleted its last.
     pub fn of(&self, id: &str, time_ms: Millis) -> Option<&Outline> {
+        self.with_span(id, time_ms).map(|it| it.0)
+    }
+
+    /// The same, and all the instants that give it.
+    pub fn with_span(&self, id: &str, time_ms: Millis) -> Option<(&Outline, Range<Millis>)> {
         let versions = &self.all[self.by_id.get(id)?.clone()];
-        versions.get(versions.partition_point(|it| it.span_ms.end <= time_ms)).or(versions.last())
+        let replaced = &versions[..versions.len() - 1];
+        let at = replaced.partition_point(|it| it.span_ms.end <= time_ms);
+        let from_ms = replaced[..at].last().map_or(Millis::MIN, |it| it.span_ms.end);
+        let until_ms = replaced.get(at).map_or(Millis::MAX, |it| it.span_ms.end);
+        Some((&versions[at], from_ms..until_ms))
     }
 
     /// Those whose bounds meet the area between two corners.

@@ -4,6 +4,7 @@
 //! antimeridian is a MultiPolygon cut there.
 
 use convoy_core::Point;
+use convoy_triage::legs::{LazyLegIndex, LegIndex, bounds};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, from_value};
 use utoipa::ToSchema;
@@ -12,6 +13,8 @@ pub const POINTS_MAX: usize = 10_000;
 
 type Position = Vec<f64>;
 type Ring = Vec<Point>;
+/// A polygon's number, and that of one of its rings.
+type RingKey = (usize, usize);
 
 /// Positions are `[lon, lat]`.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -73,6 +76,8 @@ pub struct Shape {
     polygons: Vec<Vec<Ring>>,
     /// The south-west and north-east corners.
     pub bounds: [Point; 2],
+    #[serde(skip)]
+    edges: LazyLegIndex<RingKey>,
 }
 
 pub fn read_points(positions: &[Position]) -> Result<Vec<Point>, &'static str> {
@@ -111,15 +116,8 @@ impl TryFrom<GeoJson> for Shape {
         if polygons.is_empty() || polygons.iter().any(Vec::is_empty) {
             return Err("a polygon needs a ring".into());
         }
-        let mut bounds = [polygons[0][0][0]; 2];
-        for point in polygons.iter().flatten().flatten() {
-            let [low, high] = &mut bounds;
-            (low.lat_e7, high.lat_e7) =
-                (low.lat_e7.min(point.lat_e7), high.lat_e7.max(point.lat_e7));
-            (low.lon_e7, high.lon_e7) =
-                (low.lon_e7.min(point.lon_e7), high.lon_e7.max(point.lon_e7));
-        }
-        let shape = Self { polygons, bounds };
+        let bounds = bounds(polygons.iter().flatten().flatten().copied()).expect("it has a ring");
+        let shape = Self { polygons, bounds, edges: LazyLegIndex::default() };
         match shape.points() {
             ..=POINTS_MAX => Ok(shape),
             count => Err(format!("the zone has {count} positions; allowed: up to {POINTS_MAX}")),
@@ -127,8 +125,14 @@ impl TryFrom<GeoJson> for Shape {
     }
 }
 
-/// Whether a ray eastwards from the point crosses the ring an odd number of times.
-fn encloses(ring: &Ring, point: Point) -> bool {
+/// Whether two boxes have a place in common.
+fn overlap([low, high]: [Point; 2], [from, to]: [Point; 2]) -> bool {
+    (low.lat_e7 <= to.lat_e7 && from.lat_e7 <= high.lat_e7)
+        && (low.lon_e7 <= to.lon_e7 && from.lon_e7 <= high.lon_e7)
+}
+
+/// Whether a ray eastwards from the point crosses a line an odd number of times.
+fn is_crossed_oddly(line: &[Point], point: Point) -> bool {
     let offset = |corner: Point| {
         let less = |a: i32, b: i32| i128::from(a) - i128::from(b);
         (less(corner.lon_e7, point.lon_e7), less(corner.lat_e7, point.lat_e7))
@@ -137,7 +141,7 @@ fn encloses(ring: &Ring, point: Point) -> bool {
         let ((x0, y0), (x1, y1)) = (offset(edge[0]), offset(edge[1]));
         (y0 > 0) != (y1 > 0) && (x0 * y1 > x1 * y0) == (y1 > y0)
     };
-    ring.windows(2).filter(crosses).count() % 2 == 1
+    line.windows(2).filter(crosses).count() % 2 == 1
 }
 
 impl Shape {
@@ -145,14 +149,36 @@ impl Shape {
         self.polygons.iter().flatten().map(Vec::len).sum()
     }
 
+    /// The runs of edges that may meet an area, each with its ring.
+    fn edges_near(&self, corners: [Point; 2]) -> impl Iterator<Item = (RingKey, &[Point])> {
+        let rings = self.polygons.iter().enumerate().flat_map(|(polygon, rings)| {
+            rings.iter().enumerate().map(move |(ring, line)| ((polygon, ring), &line[..]))
+        });
+        let runs = self.edges.get_or_init(|| LegIndex::new(rings)).near(corners);
+        runs.map(|(key, run)| (key, &self.polygons[key.0][key.1][run]))
+    }
+
     pub fn contains(&self, point: Point) -> bool {
-        let [low, high] = self.bounds;
-        let inside = |rings: &Vec<Ring>| {
-            encloses(&rings[0], point) && !rings[1..].iter().any(|hole| encloses(hole, point))
-        };
-        (low.lat_e7..=high.lat_e7).contains(&point.lat_e7)
-            && (low.lon_e7..=high.lon_e7).contains(&point.lon_e7)
-            && self.polygons.iter().any(inside)
+        if !overlap(self.bounds, [point; 2]) {
+            return false;
+        }
+        let ray = [point, Point { lon_e7: self.bounds[1].lon_e7, ..point }];
+        let crossed = self.edges_near(ray).filter(|it| is_crossed_oddly(it.1, point));
+        let mut crossed = Vec::from_iter(crossed.map(|it| it.0));
+        crossed.sort_unstable();
+        // Of one polygon's rings, the outer one must enclose it and no hole may.
+        crossed.chunk_by(|a, b| a.0 == b.0).any(|of_polygon| {
+            let enclosing = of_polygon.chunk_by(|a, b| a == b).filter(|it| it.len() % 2 == 1);
+            enclosing.map(|it| it[0].1).eq([0])
+        })
+    }
+
+    /// Whether it contains all of the area between two corners or none, unless an edge may pass through.
+    pub fn contains_all(&self, corners: [Point; 2]) -> Option<bool> {
+        let mut edges = self.edges_near(corners).flat_map(|it| it.1.windows(2));
+        let may_pass =
+            |edge: &[Point]| bounds(edge.iter().copied()).is_some_and(|it| overlap(it, corners));
+        (!edges.any(may_pass)).then(|| self.contains(corners[0]))
     }
 
     pub fn to_json(&self) -> GeoJson {
@@ -181,6 +207,51 @@ mod tests {
         let contains = |lon, lat| shape.contains(Point::from_degrees(lat, lon));
         assert!(contains(5.0, 5.0) && contains(1.0, 6.0) && contains(9.5, 9.0));
         assert!(!contains(2.0, 2.0) && !contains(5.0, 8.0) && !contains(-1.0, 6.0));
+    }
+
+    /// A star of so many corners, which has many edges at each latitude.
+    fn star(corners: usize, [lon, lat]: [f64; 2], radius: f64) -> Vec<Position> {
+        let corner = |at: usize| {
+            let (north, east) = (std::f64::consts::TAU * at as f64 / corners as f64).sin_cos();
+            let radius = radius * (1.0 - 0.3 * (at * at % 7) as f64 / 7.0);
+            vec![lon + radius * east, lat + radius * north]
+        };
+        (0..corners).chain([0]).map(corner).collect()
+    }
+
+    #[test]
+    fn the_index_gives_what_a_walk_round_every_ring_does() {
+        let coordinates = vec![
+            vec![star(900, [0.0, 0.0], 9.0), star(90, [1.0, 0.0], 4.0), star(9, [-3.0, 0.0], 2.0)],
+            vec![star(300, [3.0, 1.0], 3.0)],
+        ];
+        let shape = Shape::try_from(GeoJson::MultiPolygon { coordinates }).unwrap();
+        let walk = |point| {
+            let encloses = |ring: &Ring| is_crossed_oddly(ring, point);
+            shape.polygons.iter().any(|it| encloses(&it[0]) && !it[1..].iter().any(encloses))
+        };
+        let at = |cell: i32| {
+            Point::from_degrees(f64::from(cell / 100 - 50) / 5.0, f64::from(cell % 100 - 50) / 5.0)
+        };
+        let corners = shape.polygons.iter().flatten().flatten().copied();
+        for point in (0..10_000).map(at).chain(corners) {
+            assert_eq!(shape.contains(point), walk(point), "{point:?}");
+        }
+        let mut plain = [0; 2];
+        for cell in (0..9_900).filter(|it| it % 100 < 99) {
+            let Some(all) = shape.contains_all([at(cell), at(cell + 101)]) else { continue };
+            assert_eq!([0, 1, 100, 101].map(|it| walk(at(cell + it))), [all; 4]);
+            plain[usize::from(all)] += 1;
+        }
+        assert!(plain.iter().all(|it| *it > 500), "{plain:?}");
+    }
+
+    #[test]
+    fn a_place_in_a_detailed_zone_costs_few_edges() {
+        let coordinates = vec![star(POINTS_MAX - 1, [0.0, 0.0], 9.0)];
+        let shape = Shape::try_from(GeoJson::Polygon { coordinates }).unwrap();
+        let ray = [0.0, 9.0].map(|lon| Point::from_degrees(0.1, lon));
+        assert!(shape.edges_near(ray).map(|it| it.1.len()).sum::<usize>() < 100);
     }
 
     #[test]

@@ -76,7 +76,7 @@ impl Ranking {
 mod tests {
     use std::sync::Arc;
 
-    use convoy_core::evidence::Evidence;
+    use convoy_core::evidence::{Evidence, PackedTrack};
     use convoy_core::{Event, Fix, Kind, TripEvent, TripEventType};
     use convoy_triage::{Input, Intake, Machine, Seed};
 
@@ -92,7 +92,7 @@ mod tests {
         let off_route = Event::Trip(TripEvent { vehicle: "a3".into(), ..trip });
         let events = &[starts("a", Kind::Convoy, DEPOT), off_route];
         let input = Input { events, settings, rules: Arc::new(rules), intake: Intake::Open };
-        let track = [0, 20_000].map(|time_ms| Fix::new(time_ms, at(DEPOT))).to_vec();
+        let track = PackedTrack::new(&[0, 20_000].map(|time_ms| Fix::new(time_ms, at(DEPOT))));
         let machine = Machine::new(&settings, 0, Default::default(), Seed::default());
         let (_, entries) = machine.run(input, |ask| Evidence {
             tracks: five("a").into_iter().take(4).map(|it| (it, track.clone())).collect(),

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use convoy_core::Kind::{Convoy, Crowd, Stationary};
 use convoy_core::TripEventType::{RouteEnded, RouteStarted};
-use convoy_core::evidence::Evidence;
+use convoy_core::evidence::{Evidence, PackedTrack};
 use convoy_core::{Event, Fix, GroupChange, Roster, Settings, Slice, SliceEvents};
 
 use super::assessed::{KEPT_SLICES, Latest};
@@ -41,7 +41,7 @@ fn play_with(
         let track = vec![fix(slice - 1, std::mem::replace(&mut was_at, lon)), fix(slice, lon)];
         let entries;
         (triage, entries) = triage.run(input, |ask| Evidence {
-            tracks: ask.vehicles.iter().map(|it| (it.clone(), track.clone())).collect(),
+            tracks: ask.vehicles.iter().map(|it| (it.clone(), PackedTrack::new(&track))).collect(),
             ..ask.nothing()
         });
         let entered = entries.into_iter().map(|it| it.assessment);
@@ -178,7 +178,7 @@ fn a_convoy_that_is_outside_its_zone_when_that_is_muted_is_assessed_at_once() {
             tracks: ask
                 .vehicles
                 .iter()
-                .map(|it| (it.clone(), vec![fix(slice - 1), fix(slice)]))
+                .map(|it| (it.clone(), PackedTrack::new(&[fix(slice - 1), fix(slice)])))
                 .collect(),
             ..ask.nothing()
         });

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::evidence::{Ask, Collector, Evidence, Recording};
-use convoy_core::{Millis, RangeSet, Settings, Vehicle, vehicle_hash};
+use convoy_core::{Fix, Millis, RangeSet, Settings, Vehicle, vehicle_hash};
 
 use convoy_formats::archive::decode_block;
 use convoy_history::{Catalog, Filter, Kind, Segment};
@@ -28,8 +28,13 @@ use crate::shard::{ShardCopy, State};
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Under a millisecond of work, after which fixes are applied again.
 const STEP_VEHICLES: usize = 2_048;
+const STEP_FIXES: usize = 64 << 10;
+/// So many fixes are copied for one job of the background threads: 12 MiB.
+const JOB_FIXES: usize = 512 << 10;
 /// About what a young file of a large fleet takes.
 const YOUNG_FILE_BYTES: u64 = 32 << 20;
+/// A vehicle with no more rows in a block is not worth the pass over its track.
+const SHORTLISTED_ROWS: usize = 256;
 /// Counting gives way to a close after each so many steps, so a small shard never waits.
 const STEPS_A_TURN: usize = 32;
 /// Once in so many slices, a vehicle is held against the erasures that a restore has repeated.
@@ -44,25 +49,62 @@ pub struct ReadEvidence {
     heard: BTreeSet<Vehicle>,
 }
 
+/// Gives a collector the tracks of some vehicles. The shard's state is held only to copy them, in
+/// short steps, and the collector works on a background thread.
+async fn hand_over(
+    (node, copy): (&ReadNode, &ShardCopy),
+    mut collector: Collector,
+    vehicles: Vec<Vehicle>,
+    take: fn(&mut Collector, &Vehicle, &[Fix]),
+) -> Collector {
+    let (mut vehicles, mut job, mut job_fixes) = (vehicles.into_iter(), Vec::new(), 0);
+    while vehicles.len() > 0 {
+        let step = |state: &State| {
+            let step_end = job_fixes + STEP_FIXES;
+            for vehicle in vehicles.by_ref().take(STEP_VEHICLES) {
+                let track = state.shard.track_for(&vehicle, collector.ask());
+                job_fixes += track.len();
+                job.push((vehicle, track));
+                if job_fixes >= step_end {
+                    break;
+                }
+            }
+        };
+        copy.machine.glance(step).await;
+        if job_fixes < JOB_FIXES && vehicles.len() > 0 {
+            tokio::task::yield_now().await;
+            continue;
+        }
+        let tracks = std::mem::take(&mut job);
+        let work = move || {
+            tracks.iter().for_each(|(vehicle, track)| take(&mut collector, vehicle, track));
+            collector
+        };
+        (collector, job_fixes) = (node.env.background.run(work).await, 0);
+    }
+    collector
+}
+
 /// `None` if the shard has forgotten some of the fixes, or does so meanwhile.
 async fn recall(node: &ReadNode, copy: &ShardCopy, ask: &Ask) -> Option<Evidence> {
     let begin = |State { shard, .. }: &State| {
         shard.remembers(ask).then(|| (shard.slots(), shard.has_saved_for(ask.slice)))
     };
     let (slots, has_saved) = copy.machine.peek_sealed(begin).await?;
-    let mut collector = Collector::new(&copy.machine.charter.settings, ask.clone());
-    for vehicles in Vec::from_iter(ask.vehicles.iter().cloned()).chunks(STEP_VEHICLES) {
-        copy.machine.glance(|state| state.shard.collect_tracks(vehicles, &mut collector)).await;
-        tokio::task::yield_now().await;
-    }
+    let collector = Collector::new(&copy.machine.charter.settings, ask.clone());
+    let asked = Vec::from_iter(ask.vehicles.iter().cloned());
+    let mut collector = hand_over((node, copy), collector, asked, Collector::keep).await;
+    let mut near = Vec::new();
     for (step, first) in (1..).zip((0..slots).step_by(STEP_VEHICLES)).filter(|_| ask.needs_all()) {
         if step % STEPS_A_TURN == 0 {
             node.give_way_to_alerts().await;
         }
         let slots = first..first + STEP_VEHICLES;
-        copy.machine.glance(|state| state.shard.collect_counts(slots, &mut collector)).await;
+        let step = |state: &State| state.shard.count_those_aside(slots, &mut collector);
+        near.extend(copy.machine.glance(step).await);
         tokio::task::yield_now().await;
     }
+    let collector = hand_over((node, copy), collector, near, Collector::count).await;
     let is_whole = copy.machine.glance(|state| state.shard.remembers(ask)).await;
     is_whole.then(|| collector.finish(has_saved))
 }
@@ -116,10 +158,14 @@ impl Extract {
                     rows.iter().map(|it| it.1).filter(|it| *it >= from_ms).chain(*next_ms).min();
                 if (ask.needs_all() || asked.contains(vehicle)) && ranges.has(vehicle) {
                     let received_ms = filter.floor_ms(vehicle)..epoch.end;
-                    let counts = |(fix, at_ms): &&(convoy_core::Fix, Millis)| {
+                    let counts = |(fix, at_ms): &&(Fix, Millis)| {
                         ask.times_ms.contains(&fix.time_ms) && received_ms.contains(at_ms)
                     };
                     recording.add(vehicle, rows.iter().filter(counts).copied());
+                    // A question may span an hour, and a tracker may send 1,000 fixes a second.
+                    if rows.len() > SHORTLISTED_ROWS && !ask.needs_all() {
+                        recording.shortlist(vehicle);
+                    }
                 }
             }
         }

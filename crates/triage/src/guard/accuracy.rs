@@ -3,10 +3,11 @@
 
 use std::f64::consts::TAU;
 
-use convoy_core::evidence::{Ask, Tracks};
+use convoy_core::evidence::{Ask, SECOND_MS, Tracks};
 use convoy_core::{Fix, Millis, Point};
 
 use super::exit::Exits;
+use super::memo::Memo;
 use super::rule::Finding::Broken;
 use super::rule::Rule;
 use super::scene::Scene;
@@ -49,6 +50,8 @@ impl Round {
         // The first fix outside may be from before a sleep. That one's accuracy is not worth the search.
         let from_ms =
             first_ms.max(self.end_ms() - 2 * self.settings.gap_ms_max - self.settings.slice_ms);
+        // Only a whole second is thinned as it was for the guard.
+        let from_ms = from_ms - from_ms.rem_euclid(SECOND_MS);
         let (times_ms, vehicles) =
             (from_ms..self.end_ms(), all.iter().map(|it| it.breach.0.clone()).collect());
         let ask =
@@ -82,7 +85,8 @@ impl Round {
         Leaving { breach: (vehicle, ..), seen_ms, mut exits, track }: Leaving,
     ) -> Option<Breach> {
         let orders = self.orders(&vehicle);
-        let end = Scene::new(self, &orders, &track);
+        let memo = Memo::new(&track);
+        let end = Scene { memo: Some(&memo), ..Scene::new(self, &orders, &track) };
         for (index, fix) in track.iter().enumerate().filter(|it| it.1.time_ms >= seen_ms) {
             let scene = Scene { now_ms: fix.time_ms, track: &track[..=index], ..end };
             if let Some(Broken(first, words)) = exits.judge_again(&scene) {

@@ -2,18 +2,20 @@
 
 use std::sync::Arc;
 
-use convoy_core::evidence::{Ask, Tracks};
+use convoy_core::evidence::{Ask, Evidence, Tracks};
 use convoy_core::{Fix, Millis, Point, Vehicle};
 
 use super::inquiry::{INQUIRIES_MAX, Inquiry};
 use super::rule::Rule;
 use super::scene::Scene;
+use super::tail_limits::SUSPECTS_MAX;
 use super::{Guard, LOOK_BACK_MS, tail};
 use crate::machine::{Round, VIEW_MS, WATCHED_BEFORE_MS};
 use crate::state::State;
 use crate::{IncidentId, SilenceEnd, Subject};
 
-/// A slice reads about this much of all vehicles' ways together. The likeliest tails go first.
+/// A slice reads about this much of all vehicles' ways together, and compares no more of all pairs'.
+/// The service's trucks go first, and then the likeliest tails.
 const WAYS_MS_MAX: Millis = 128 * 3_600_000;
 const TAIL: Subject = Subject::Guard(Rule::Tail);
 
@@ -37,7 +39,7 @@ impl State {
         self.alerts.keys().filter(|it| it.subject == TAIL).flat_map(|it| self.named_by(it))
     }
 
-    fn followers_of(&self, round: &Round, vehicle: &Vehicle) -> Vec<Vehicle> {
+    pub(super) fn followers_of(&self, round: &Round, vehicle: &Vehicle) -> Vec<Vehicle> {
         round.patrol.open(vehicle, TAIL).flat_map(|it| self.named_by(it)).collect()
     }
 
@@ -45,7 +47,7 @@ impl State {
     pub(super) fn look_behind(
         &self,
         round: &mut Round,
-        (seen, tracks): (&[Fix], &Tracks),
+        (seen, evidence): (&[Fix], &Evidence),
         vehicle: &Vehicle,
         guard: &mut Guard,
     ) {
@@ -63,7 +65,7 @@ impl State {
         let parked =
             guard.contact.last.last().filter(|_| seen.is_empty() && !guard.contact.was_driving);
         if let Some(stand) = guard.trace.stand.or(parked.copied()) {
-            guard.tail.release(&named, stand.point, tracks, end_ms);
+            guard.tail.release(&named, stand.point, &evidence.tracks_of(&named), end_ms);
             self.end_tails(round, vehicle, guard);
         }
         round.patrol.suspicious.extend(guard.tail.due(end_ms).map(|it| (it, vehicle.clone())));
@@ -95,21 +97,24 @@ impl State {
             self.inquire_into_departure(round, &vehicle, glance.0.place);
             self.judge_tail(round, vehicle, glance.0.place);
         }
+        self.limit_suspects(round, SUSPECTS_MAX);
         self.inquire_into_ways(round);
     }
 
     /// One question serves them all, since the archive keeps many vehicles in a block.
     fn inquire_into_ways(&self, round: &mut Round) {
         let (mut due, end_ms) = (std::mem::take(&mut round.patrol.suspicious), round.end_ms());
-        due.sort();
+        due.sort_by_cached_key(|it| (round.is_services(&it.1), it.clone()));
         let mut ask = Ask { slice: round.slice, times_ms: end_ms..end_ms, ..Ask::default() };
-        let mut leaders = Vec::new();
+        let (mut leaders, mut compared_ms) = (Vec::new(), 0);
         for (_, vehicle) in due.into_iter().rev() {
-            if (end_ms - ask.times_ms.start) * ask.vehicles.len() as Millis >= WAYS_MS_MAX {
+            let read_ms = (end_ms - ask.times_ms.start) * ask.vehicles.len() as Millis;
+            if read_ms.max(compared_ms) >= WAYS_MS_MAX {
                 break;
             }
             for (suspect, from_ms) in self.guards[&vehicle].tail.in_doubt(end_ms) {
                 ask.times_ms.start = from_ms.clamp(end_ms - LOOK_BACK_MS, ask.times_ms.start);
+                compared_ms += (end_ms - from_ms).min(LOOK_BACK_MS);
                 ask.vehicles.extend([suspect.clone(), vehicle.clone()]);
             }
             leaders.push(vehicle);

@@ -10,6 +10,7 @@ use super::accuracy::Leaving;
 use super::asleep::Past;
 use super::dark::DARK_MS_DEFAULT;
 use super::exit::Exits;
+use super::memo::Memo;
 use super::rule::Finding::{self, Broken, IfLonely, Kept};
 use super::rule::{Rule, graver};
 use super::scene::Scene;
@@ -195,7 +196,8 @@ impl State {
                 || (guard.contact.is_silence && !orders.is_guarded_at(round.settings.close_of(round.slice)))
                 || self.awaits_silence(vehicle));
 
-        let end = Scene::new(round, &orders, &track);
+        let memo = Memo::new(&track);
+        let end = Scene { memo: Some(&memo), ..Scene::new(round, &orders, &track) };
         if is_leaving {
             // Their alerts have ended with the guard.
             guard.visits.end_all(round.settings.start_of(round.slice));
@@ -268,6 +270,6 @@ impl State {
         {
             round.patrol.repeaters.push((first.time_ms, vehicle.clone()));
         }
-        self.look_behind(round, (seen, &evidence.tracks), vehicle, guard);
+        self.look_behind(round, (seen, evidence), vehicle, guard);
     }
 }

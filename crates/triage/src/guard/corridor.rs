@@ -16,7 +16,7 @@ pub fn follow(
     let findings = [scene.strictly(|it| it.corridor(false)), scene.corridor(true)];
     // Near its edge, a corridor is neither kept nor broken.
     let is_inside = |side| {
-        let holds = |fix: &Fix| scene.corridors(side == 1).any(|it| it.holds(fix.point, 1.0));
+        let holds = |fix: &Fix| scene.is_in_corridor(side == 1, fix.point, 1.0);
         scene.track.last().is_some_and(holds)
     };
     // A plan changes sides when the service takes it over, or once the author of an old one is known.

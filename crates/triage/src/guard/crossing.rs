@@ -124,7 +124,7 @@ fn meets(scene: &Scene, zone: &str, from: Point, to: Point) -> Option<(Point, f6
 }
 
 /// Whether two fixes are near enough in time and place to tell the way between them.
-fn is_leg(scene: &Scene, from: &Fix, to: &Fix) -> bool {
+pub fn is_leg(scene: &Scene, from: &Fix, to: &Fix) -> bool {
     let settings = &scene.round.settings;
     to.time_ms - from.time_ms <= settings.gap_ms_max
         && speed_mps(from, to) <= settings.speed_mps_max

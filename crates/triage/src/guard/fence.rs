@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::crossing;
 use super::scene::Scene;
+use crate::legs::bounds;
 
 fn is_forbidden(scene: &Scene, zone: &String) -> bool {
     let permitting = scene.undeclared().unwrap_or(*scene).plans();
@@ -20,15 +21,16 @@ pub fn zones_near(scene: &Scene) -> Vec<String> {
     if of_risk.is_empty() && named().next().is_none() {
         return Vec::new();
     }
-    let places = scene.track.iter().map(|it| it.point).chain(crossing::ahead(scene));
-    let corner = |pick: fn(i32, i32) -> i32| {
-        places.clone().reduce(|a, b| Point {
-            lat_e7: pick(a.lat_e7, b.lat_e7),
-            lon_e7: pick(a.lon_e7, b.lon_e7),
-        })
-    };
-    let bounds = corner(i32::min).zip(corner(i32::max));
-    let mut near = bounds.map(|it| rules.zones_between(it.into())).unwrap_or_default();
+    // A jump is no way, and a box around it could take in all the zones of a country.
+    let mut runs = scene.track.chunk_by(|from, to| crossing::is_leg(scene, from, to)).peekable();
+    let mut near = Vec::new();
+    while let Some(run) = runs.next() {
+        let ahead = crossing::ahead(scene).filter(|_| runs.peek().is_none());
+        let area = bounds(run.iter().map(|it| it.point).chain(ahead));
+        near.extend(area.into_iter().flat_map(|it| rules.zones_between(it)));
+    }
+    near.sort_unstable();
+    near.dedup();
     near.retain(|zone| of_risk.contains(zone) || named().any(|it| it == zone));
     near
 }

@@ -54,7 +54,7 @@ impl State {
         ask: &Ask,
         evidence: &Evidence,
     ) {
-        let tracks = &evidence.tracks;
+        let tracks = &evidence.all_tracks();
         let track_of = |vehicle| tracks.get(vehicle).map_or(&[][..], |it| it);
         match inquiry {
             Inquiry::Exits(all) => round.take_exits(all, tracks),

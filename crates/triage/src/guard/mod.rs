@@ -17,6 +17,7 @@ mod exit;
 mod fence;
 mod inquiry;
 mod lonely;
+mod memo;
 pub mod plan;
 mod presence;
 pub mod rule;
@@ -25,12 +26,13 @@ mod scene;
 mod sides;
 pub mod stored;
 pub mod tail;
+mod tail_limits;
 mod track;
 mod twin;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use convoy_core::evidence::{Ask, Evidence};
+use convoy_core::evidence::{Ask, Evidence, PackedTrack};
 use convoy_core::{Fix, Millis, Vehicle};
 use serde::{Deserialize, Serialize};
 
@@ -154,7 +156,7 @@ impl State {
     /// Takes the guarded vehicles' fixes and alarms.
     pub fn patrol(&mut self, round: &mut Round, evidence: &Evidence) {
         let renewed = self.forget_erased(round, evidence);
-        self.copy_alarms(round, &evidence.tracks);
+        self.copy_alarms(round, evidence);
         let mut vehicles = std::mem::take(&mut round.patrol.vehicles);
         round.patrol.released.iter().for_each(|it| _ = self.guards.remove(it));
         // The ledger ends the alerts of alarms.
@@ -180,8 +182,8 @@ impl State {
         for vehicle in vehicles {
             let before = known(&vehicle);
             let mut guard = before.cloned().unwrap_or_default();
-            let seen = tracks(&vehicle).map_or(&[][..], |it| it);
-            self.check(round, (seen, evidence), &vehicle, &mut guard);
+            let seen = tracks(&vehicle).map(PackedTrack::unpack).unwrap_or_default();
+            self.check(round, (&seen, evidence), &vehicle, &mut guard);
             if before != Some(&guard) {
                 changed.push((vehicle, guard));
             }
@@ -191,6 +193,7 @@ impl State {
         round.inquire_into_repeats();
         round.inquire_into_exits();
         changed.into_iter().for_each(|(vehicle, guard)| self.guards.put(vehicle, guard));
+        self.choose_glances(round);
     }
 
     /// Ends a rule's alerts. `at` is the vehicle's last fix.

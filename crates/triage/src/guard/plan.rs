@@ -6,6 +6,8 @@ use std::sync::Arc;
 use convoy_core::{Alarms, Millis, Point};
 use serde::{Deserialize, Serialize};
 
+use crate::legs::{LazyLegIndex, LegIndex, widened};
+
 /// Whether a zone was crossed can hang on the next three fixes. So long is a vehicle followed after its guard.
 pub const IN_DOUBT_MS: Millis = 120_000;
 
@@ -36,37 +38,39 @@ pub struct Plan {
 /// The places within half a width of a line.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Corridor {
-    /// Each corner, and how many metres along the line it is.
+    /// The stored form has a number with each corner, which nothing reads.
     corners: Arc<[(Point, u64)]>,
     pub width_m: u32,
+    #[serde(skip)]
+    legs: LazyLegIndex<()>,
 }
 
 impl Corridor {
     pub fn new(line: &[Point], width_m: u32) -> Self {
-        let mut corners = Vec::<(Point, u64)>::new();
-        for &point in line {
-            let along_m = corners.last().map(|it| it.1 + it.0.distance_m(point).ceil() as u64);
-            corners.push((point, along_m.unwrap_or(0)));
+        Self {
+            corners: line.iter().map(|it| (*it, 0)).collect(),
+            width_m,
+            legs: Default::default(),
         }
-        Self { corners: corners.into(), width_m }
     }
 
     pub fn line(&self) -> impl ExactSizeIterator<Item = Point> {
         self.corners.iter().map(|it| it.0)
     }
 
+    /// The legs that may come within some metres of a place.
+    fn legs_near(&self, place: Point, reach_m: f64) -> impl Iterator<Item = [Point; 2]> {
+        let index =
+            self.legs.get_or_init(|| LegIndex::new([((), &Vec::from_iter(self.line())[..])]));
+        let runs = index.near(widened([place; 2], reach_m));
+        runs.flat_map(|((), run)| self.corners[run].windows(2)).map(|it| [it[0].0, it[1].0])
+    }
+
     /// Whether a place is within some part of its width.
     pub fn holds(&self, place: Point, part: f64) -> bool {
-        let (reach_m, mut rest) = (part * f64::from(self.width_m) / 2.0, &self.corners[..]);
-        while let [(from, along_m), (to, _), ..] = *rest {
-            if place.distance_to_leg_m(from, to) <= reach_m {
-                return true;
-            }
-            // The line needs about this long to come near. Far distances are rough, so take half.
-            let clear_m = along_m + ((place.distance_m(from) - reach_m) / 2.0) as u64;
-            rest = &rest[(rest.partition_point(|it| it.1 <= clear_m) - 1).max(1)..];
-        }
-        false
+        let reach_m = part * f64::from(self.width_m) / 2.0;
+        self.legs_near(place, reach_m)
+            .any(|[from, to]| place.distance_to_leg_m(from, to) <= reach_m)
     }
 }
 
@@ -77,19 +81,32 @@ mod tests {
     use super::*;
 
     #[test]
-    fn skipping_along_a_line_misses_no_leg() {
-        let (mut random, mut at) = (StdRng::seed_from_u64(0), [50.0, 8.0]);
-        let mut step = || {
-            at = at.map(|it| it + random.random_range(-0.01..0.01));
-            Point::from_degrees(at[0], at[1])
-        };
-        let line = Vec::from_iter((0..1_000).map(|_| step()));
-        let (corridor, mut inside) = (Corridor::new(&line, 600), 0);
-        for place in line.iter().map(|it| Point::from_degrees(it.lat() + 0.02, it.lon())) {
-            let is_in = line.windows(2).any(|it| place.distance_to_leg_m(it[0], it[1]) <= 300.0);
-            assert_eq!(corridor.holds(place, 1.0), is_in);
-            inside += usize::from(is_in);
+    fn the_index_misses_no_leg_anywhere_on_the_map() {
+        for mut at in [[50.0, 8.0], [-84.0, 100.0], [65.0, 179.99], [0.0, -179.99]] {
+            let mut random = StdRng::seed_from_u64(0);
+            let mut step = || {
+                at = at.map(|it| it + random.random_range(-0.01..0.01));
+                Point::from_degrees(at[0], (at[1] + 540.0) % 360.0 - 180.0)
+            };
+            let line = Vec::from_iter((0..1_000).map(|_| step()));
+            let (corridor, mut inside) = (Corridor::new(&line, 600), 0);
+            for place in line.iter().map(|it| Point::from_degrees(it.lat() + 0.02, it.lon())) {
+                let is_in =
+                    line.windows(2).any(|it| place.distance_to_leg_m(it[0], it[1]) <= 300.0);
+                assert_eq!(corridor.holds(place, 1.0), is_in);
+                inside += usize::from(is_in);
+            }
+            assert!((100..990).contains(&inside), "{inside}");
         }
-        assert!((100..900).contains(&inside), "{inside}");
+    }
+
+    #[test]
+    fn a_route_that_winds_just_out_of_reach_costs_few_legs() {
+        let place = Point::from_degrees(51.0, 9.0);
+        let corner = |at: i32| [f64::from(at % 2 * 6_000 - 3_000), 600.0 + f64::from(at) / 100.0];
+        let line = Vec::from_iter((0..10_000).map(|at| place.moved_m(corner(at))));
+        let corridor = Corridor::new(&line, 1_000);
+        assert_eq!(corridor.legs_near(place, 500.0).count(), 0);
+        assert!(corridor.holds(place.moved_m([0.0, 101.0]), 1.0));
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use convoy_core::{Fix, Millis, Point};
 
+use super::memo::{Memo, Question};
 use super::plan::{Corridor, Plan};
 use super::rule::Finding::{self, Broken, Kept};
 use super::rule::graver;
@@ -12,7 +13,7 @@ use crate::machine::Round;
 use crate::{At, Orders};
 
 /// A vehicle is out of a zone only this far from it, so that noise at the fence raises nothing.
-const FENCE_M: f64 = Fix::USUAL_ERROR_M as f64;
+pub const FENCE_M: f64 = Fix::USUAL_ERROR_M as f64;
 /// Nearer to the fence than this, it is inside only once it has stayed for [`LEG_MS`].
 pub const DEEP_M: f64 = 20.0;
 /// It is back in its corridor only within this part of the width.
@@ -31,6 +32,8 @@ pub struct Scene<'a> {
     pub now_ms: Millis,
     /// Its latest fixes until then.
     pub track: &'a [Fix],
+    /// Whoever judges many fixes of one vehicle gives it one.
+    pub memo: Option<&'a Memo>,
 }
 
 /// A place, and four that are so far from it.
@@ -43,7 +46,7 @@ impl<'a> Scene<'a> {
     /// With all its plans, at the end of the slice.
     pub fn new(round: &'a Round, orders: &'a Orders, track: &'a [Fix]) -> Self {
         let now_ms = round.end_ms();
-        Self { round, orders, with_declared: true, now_ms, track }
+        Self { round, orders, with_declared: true, now_ms, track, memo: None }
     }
 
     /// The same fixes under the rules of another instant.
@@ -123,8 +126,19 @@ impl<'a> Scene<'a> {
     }
 
     /// By the outline that the zone had at this instant.
+    fn ask(&self, zone: &str, question: Question, place: Point) -> bool {
+        let holds = |it| self.rules().zone_holds(zone, it);
+        let work = || match question {
+            Question::Holds => holds(place),
+            Question::HoldsDeep => around(place, DEEP_M).all(holds),
+            Question::Reaches => around(place, FENCE_M).any(holds),
+        };
+        let Some(memo) = self.memo else { return work() };
+        memo.of_zone((&*self.round.rules, zone, self.ruled_ms()), (question, place), work)
+    }
+
     pub fn holds(&self, zone: &str, place: Point) -> bool {
-        self.rules().zone_holds(zone, place)
+        self.ask(zone, Question::Holds, place)
     }
 
     /// When the zone got that outline, if it had another before.
@@ -133,11 +147,11 @@ impl<'a> Scene<'a> {
     }
 
     pub fn holds_deep(&self, zone: &str, place: Point) -> bool {
-        around(place, DEEP_M).all(|it| self.holds(zone, it))
+        self.ask(zone, Question::HoldsDeep, place)
     }
 
     pub fn is_clear_of(&self, zone: &str, place: Point) -> bool {
-        !around(place, FENCE_M).any(|it| self.holds(zone, it))
+        !self.ask(zone, Question::Reaches, place)
     }
 
     /// The first of its last fixes, if those show that it is in a zone.
@@ -160,12 +174,21 @@ impl<'a> Scene<'a> {
         plans.filter_map(|it| it.corridor.as_ref())
     }
 
+    /// Whether a place is within some part of the width of one of them.
+    pub fn is_in_corridor(&self, of_tenant: bool, place: Point, part: f64) -> bool {
+        self.corridors(of_tenant).any(|it| match self.memo {
+            Some(memo) => memo.corridor_holds(it, place, part),
+            None => it.holds(place, part),
+        })
+    }
+
     /// It must keep to one of the service's corridors, and to one of its tenant's.
     pub fn corridor(&self, of_tenant: bool) -> Option<Finding> {
-        let corridors = || self.corridors(of_tenant);
-        let Some(width_m) = corridors().map(|it| it.width_m).min() else { return Some(Kept) };
+        let Some(width_m) = self.corridors(of_tenant).map(|it| it.width_m).min() else {
+            return Some(Kept);
+        };
         let is_in = |fix: &Fix, part| {
-            corridors().any(|it| it.holds(fix.point, part)) || self.may_stand_at(fix.point)
+            self.is_in_corridor(of_tenant, fix.point, part) || self.may_stand_at(fix.point)
         };
         let few = self.last_few()?;
         if few.iter().all(|it| is_in(it, BACK_PART)) {

@@ -172,6 +172,21 @@ impl Tail {
         self.suspects.contains_key(vehicle)
     }
 
+    pub fn count(&self) -> usize {
+        self.suspects.len()
+    }
+
+    /// How many turns its likeliest suspect may have taken, and when one was last seen.
+    pub fn strength(&self) -> (usize, Millis) {
+        let all = self.suspects.values().map(|it| (it.turns_max(), it.seen_ms));
+        all.fold((0, 0), |most, it| (most.0.max(it.0), most.1.max(it.1)))
+    }
+
+    /// Forgets all suspects but some.
+    pub fn keep_only(&mut self, named: &[Vehicle]) {
+        self.suspects.retain(|id, _| named.contains(id));
+    }
+
     /// Whether to look behind a vehicle at an instant.
     pub fn glance(&self, track: &[Fix], now_ms: Millis, is_raised: bool) -> Option<Glance> {
         if stands_at(track, track.first()?.point) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use convoy_core::Fix;
-use convoy_core::evidence::Tracks;
+use convoy_core::evidence::Evidence;
 
 use super::{AlarmEntry, AlarmNews};
 use crate::case::Case;
@@ -12,7 +12,7 @@ use crate::state::State;
 use crate::{Assessment, IncidentId, Rule, SilenceEnd};
 
 impl State {
-    pub(crate) fn copy_alarms(&mut self, round: &mut Round, tracks: &Tracks) {
+    pub(crate) fn copy_alarms(&mut self, round: &mut Round, evidence: &Evidence) {
         // The ledger has adopted them before it let triage take a slice.
         self.alarm_logs.retain(|_, _| false);
         let mut ended = BTreeSet::new();
@@ -34,7 +34,7 @@ impl State {
         };
         for id in Vec::from_iter(round.cases.keys().filter(|it| has_ended(it)).cloned()) {
             let Some(mut case) = round.cases.remove(&id) else { continue };
-            let last = tracks.get(&id.vehicle).and_then(|it| it.last());
+            let last = evidence.track(&id.vehicle).pop();
             case.end_silence(round, SilenceEnd::Kept(Rule::Alarm), last.map(|it| it.point));
             round.cases.insert(id, case);
         }

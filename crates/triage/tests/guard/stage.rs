@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use convoy_core::{Fix, Millis, Point, Settings, Slice, Vehicle};
 use convoy_triage::{
-    Conditions, Entry, Intake, Local, Machine, Plan, Rules, Tags, Weights, overlap,
+    Conditions, Cover, Entry, Intake, Local, Machine, Plan, Rules, Tags, Weights, overlap,
 };
 use rand::prelude::*;
 
@@ -124,6 +124,16 @@ impl Rules for Script {
 
     fn zones_of(&self, place: Point, time_ms: Millis) -> Vec<String> {
         self.version(time_ms).zones_between([place; 2]).collect()
+    }
+
+    fn zone_cover(&self, zone: &str, corners: [Point; 2], time_ms: Millis) -> Cover {
+        let (span_ms, orders, _) = self.0.iter().find(|it| it.0.contains(&time_ms)).unwrap();
+        let meets = |corners| orders.zones_between(corners).any(|it| it == zone);
+        // A zone that is one box holds all between two of its places.
+        let is_box = orders.zones.iter().filter(|it| it.0 == zone).count() == 1;
+        let holds_all = is_box && corners.iter().all(|it| meets([*it; 2]));
+        let holds_all = (holds_all || !meets(corners)).then_some(holds_all);
+        Cover { span_ms: span_ms.clone(), holds_all }
     }
 
     fn mutes_places(&self, _: Point, _: Point, _: Millis) -> bool {

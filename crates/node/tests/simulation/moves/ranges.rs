@@ -193,8 +193,9 @@ fn reads_follow_the_vehicles() {
         for ((found, ask), mut tracks) in answers.into_iter().zip(tracks) {
             let expected = recording.answer(&settings, &ask);
             tracks.retain(|(_, track)| !track.is_empty());
+            let expected_tracks = expected.all_tracks();
             assert_eq!((&found.tracks, found.around), (&expected.tracks, expected.around));
-            assert_eq!(tracks, Vec::from_iter(expected.tracks));
+            assert_eq!(tracks, Vec::from_iter(expected_tracks));
         }
         promises::check(&cluster, clients).await;
     });
@@ -341,7 +342,7 @@ fn a_stated_accuracy_is_read_back_before_and_after_its_fix_is_filed_or_moved() {
         cluster.until("the slice is out", |it| it.published >= slice).await;
         for count in [3, 7, 2] {
             resize(&cluster, count).await;
-            let tracks = node.evidence(ask.clone()).await.unwrap().tracks;
+            let tracks = node.evidence(ask.clone()).await.unwrap().all_tracks();
             let found = Vec::from_iter(
                 tracks.values().map(|it| Vec::from_iter(it.iter().map(Fix::accuracy_m))),
             );

@@ -3,11 +3,16 @@
 //! An answer holds only timely fixes that were received before its slice closed. So it is the same
 //! whenever it is worked out, and however the vehicles are divided among shards.
 
+mod packed;
+mod thinning;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::packed::PackedTrack;
+pub use self::thinning::SECOND_MS;
 use crate::vicinity::Vicinities;
 use crate::{Fix, Millis, Point, Settings, Slice, Vehicle, rest, vehicle_hash};
 
@@ -163,7 +168,8 @@ pub struct Around {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Evidence {
-    pub tracks: Tracks,
+    /// Those of fast trackers are thinned to about a fix a second. One that has none is missing.
+    pub tracks: BTreeMap<Vehicle, PackedTrack>,
     /// The [`rest`] of each sleeper that was silent at [`rest::silent_at_ms`].
     pub rests: Tracks,
     /// Each sleeper's latest late position that was received before the close.
@@ -224,11 +230,27 @@ impl Ask {
 }
 
 fn add_name<T: Ord>(all: &mut Vec<T>, name: T, most: usize) {
-    all.insert(all.partition_point(|it| *it < name), name);
-    all.truncate(most);
+    if all.get(most - 1).is_none_or(|last| name < *last) {
+        all.truncate(most - 1);
+        all.insert(all.partition_point(|it| *it < name), name);
+    }
 }
 
 impl Evidence {
+    pub fn track(&self, vehicle: &Vehicle) -> Vec<Fix> {
+        self.tracks.get(vehicle).map(PackedTrack::unpack).unwrap_or_default()
+    }
+
+    /// Unpacks the tracks of some vehicles.
+    pub fn tracks_of<'a>(&self, vehicles: impl IntoIterator<Item = &'a Vehicle>) -> Tracks {
+        let found = vehicles.into_iter().filter_map(|it| self.tracks.get_key_value(it));
+        found.map(|(vehicle, track)| (vehicle.clone(), track.unpack())).collect()
+    }
+
+    pub fn all_tracks(&self) -> Tracks {
+        self.tracks_of(self.tracks.keys())
+    }
+
     /// Adds another shard's answer.
     pub fn merge(mut self, mut other: Self) -> Self {
         self.tracks.append(&mut other.tracks);
@@ -291,13 +313,23 @@ pub fn nearest(track: &[Fix], time_ms: Millis) -> Option<usize> {
 impl Around {
     /// Counts a vehicle, if it was near a place at an instant.
     pub fn count(&mut self, place: Point, track: &[Fix], time_ms: Millis) {
-        let is_near = |at: usize| track[at].point.distance_m2(place) <= AROUND_M * AROUND_M;
-        if nearest(track, time_ms).is_some_and(is_near) {
-            let course = Course::of(track, time_ms);
-            self.all += 1;
-            self.slow += u32::from(course.is_none_or(|it| it.speed_kmh() < CRAWLING_KMH_MAX));
+        if nearest(track, time_ms).is_some_and(|at| is_around(place, track[at].point)) {
+            self.add(is_slow(track, time_ms));
         }
     }
+
+    fn add(&mut self, is_slow: bool) {
+        self.all += 1;
+        self.slow += u32::from(is_slow);
+    }
+}
+
+fn is_around(place: Point, point: Point) -> bool {
+    point.distance_m2(place) <= AROUND_M * AROUND_M
+}
+
+fn is_slow(track: &[Fix], time_ms: Millis) -> bool {
+    Course::of(track, time_ms).is_none_or(|it| it.speed_kmh() < CRAWLING_KMH_MAX)
 }
 
 /// Works out an answer from tracks that are already cut to what the question allows.
@@ -323,11 +355,14 @@ impl Collector {
     }
 
     /// Takes a vehicle that was asked for.
-    pub fn keep(&mut self, vehicle: &Vehicle, mut track: Vec<Fix>) {
+    pub fn keep(&mut self, vehicle: &Vehicle, track: &[Fix]) {
+        let mut track = thinning::thin(track);
         if !self.ask.with_speeds {
             track.iter_mut().for_each(|fix| *fix = Fix::new(fix.time_ms, fix.point));
         }
-        self.evidence.tracks.extend((!track.is_empty()).then(|| (vehicle.clone(), track)));
+        self.evidence
+            .tracks
+            .extend((!track.is_empty()).then(|| (vehicle.clone(), PackedTrack::new(&track))));
     }
 
     /// Takes the place of [`Self::count`] for a vehicle whose other fixes cannot matter, as is so for nearly
@@ -347,12 +382,12 @@ impl Collector {
     }
 
     /// Takes each vehicle once, if the question [needs all](Ask::needs_all).
-    pub fn count(&mut self, track: &[Fix], vehicle: impl Fn() -> Vehicle) {
+    pub fn count(&mut self, vehicle: &Vehicle, track: &[Fix]) {
         if let Some((sample, last)) = self.ask.sample.zip(track.last()) {
-            let (census, vehicle) = (&mut self.evidence.census, vehicle());
+            let census = &mut self.evidence.census;
             census.fleet += 1;
-            if sample.has(&vehicle) && stands_at(track, last.point) {
-                census.standing.insert(vehicle, last.point);
+            if sample.has(vehicle) && stands_at(track, last.point) {
+                census.standing.insert(vehicle.clone(), last.point);
             }
         }
         if !self.leads.is_empty()
@@ -362,20 +397,22 @@ impl Collector {
         {
             for index in self.leads.near(place) {
                 if let Some(off_m) = self.ask.leads[index].misfit_m(track) {
-                    add_name(&mut self.evidence.behind[index], (off_m, vehicle()), BEHIND_MAX);
+                    let name = (off_m, vehicle.clone());
+                    add_name(&mut self.evidence.behind[index], name, BEHIND_MAX);
                 }
             }
         }
         let Some(at) = nearest(track, self.end_ms) else { return };
-        for index in self.places.near(track[at].point) {
-            let Some(site) = index.checked_sub(self.ask.places.len()) else {
-                self.evidence.around[index].count(self.ask.places[index], track, self.end_ms);
-                continue;
-            };
-            let mut around = Around::default();
-            around.count(self.ask.sites[site], track, self.end_ms);
-            if around.slow > 0 {
-                add_name(&mut self.evidence.company[site], vehicle(), NAMED_MAX);
+        let (point, is_slow) = (track[at].point, is_slow(track, self.end_ms));
+        for index in self.places.near(point) {
+            match index.checked_sub(self.ask.places.len()) {
+                None if is_around(self.ask.places[index], point) => {
+                    self.evidence.around[index].add(is_slow)
+                }
+                Some(site) if is_slow && is_around(self.ask.sites[site], point) => {
+                    add_name(&mut self.evidence.company[site], vehicle.clone(), NAMED_MAX)
+                }
+                _ => {}
             }
         }
     }
@@ -420,6 +457,16 @@ impl Recording {
                 ));
             }
         }
+    }
+
+    /// Drops the fixes of a vehicle that no thinned track will have. All that are added must be in
+    /// the view of the question to come, and that must not [need all](Ask::needs_all).
+    pub fn shortlist(&mut self, vehicle: &[u8]) {
+        self.0
+            .get_mut(&Vehicle::from_utf8_lossy(vehicle))
+            .into_iter()
+            .for_each(thinning::shortlist);
+        self.1.clear();
     }
 
     /// Takes a fix that was kept apart from the timely ones.
@@ -503,10 +550,10 @@ impl Recording {
         };
         let mut collector = Collector::new(settings, ask.clone());
         for (vehicle, rows) in ask.vehicles.iter().filter_map(|it| self.0.get_key_value(it)) {
-            collector.keep(vehicle, view(rows));
+            collector.keep(vehicle, &view(rows));
         }
         if ask.needs_all() {
-            self.0.iter().for_each(|(id, rows)| collector.count(&view(rows), || id.clone()));
+            self.0.iter().for_each(|(id, rows)| collector.count(id, &view(rows)));
         }
         let epoch = settings.close_of(ask.slice - 1)..close_ms;
         let has_saved =
