@@ -3,6 +3,7 @@
 //! `GUARD_SEEDS` is how many trackers each story gets.
 
 mod accuracy;
+mod costs;
 mod crowds;
 mod edits;
 mod erased;

@@ -1,5 +1,6 @@
 //! Plays one truck's story with some tracker, under rules that may change meanwhile.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,6 +10,11 @@ use convoy_triage::{
     Conditions, Cover, Entry, Intake, Local, Machine, Plan, Rules, Tags, Weights, overlap,
 };
 use rand::prelude::*;
+
+thread_local! {
+    /// How often a script has been asked which zones hold a place.
+    pub static ZONE_QUESTIONS: Cell<usize> = const { Cell::new(0) };
+}
 
 /// Metres east and north at each second, while its tracker is on.
 pub type Way = Box<dyn Fn(f64) -> Option<[f64; 2]>>;
@@ -123,6 +129,7 @@ impl Rules for Script {
     }
 
     fn zones_of(&self, place: Point, time_ms: Millis) -> Vec<String> {
+        ZONE_QUESTIONS.set(ZONE_QUESTIONS.get() + 1);
         self.version(time_ms).zones_between([place; 2]).collect()
     }
 
