@@ -9,6 +9,8 @@ pub mod files;
 pub mod import;
 pub mod legacy;
 #[cfg(test)]
+mod limits_bench;
+#[cfg(test)]
 mod model_tests;
 pub mod mutes;
 mod muting;
