@@ -15,7 +15,7 @@ use convoy_core::{
 use rayon::prelude::*;
 
 use crate::cells::{self, Label, Plan};
-use crate::chain::{Reducer, Scope, Trust, Wanted};
+use crate::chain::{Reducer, Scope, Trust, Wanted, cut_tag};
 use crate::{SHARDS_MAX, Segments, Shard};
 use convoy_core::prefetch::prefetch;
 
@@ -343,8 +343,11 @@ impl Local {
         if by_members(found) != by_members(known) {
             return Err(OtherGroups);
         }
-        let ids = known.groups.iter().map(|(id, group)| (&group.vehicles[0], id)).collect();
-        self.shards_mut().for_each(|shard| shard.rename_groups(&ids));
+        let ids: HashMap<_, _> =
+            known.groups.iter().map(|(id, group)| (&group.vehicles[0], id)).collect();
+        let tags = found.groups.iter().map(|(id, it)| (cut_tag(id), cut_tag(ids[&it.vehicles[0]])));
+        let tags = tags.collect();
+        self.shards_mut().for_each(|shard| shard.rename_groups(&ids, &tags));
         Ok(())
     }
 }

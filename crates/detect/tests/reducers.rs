@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use convoy_core::{Event, Fix, GroupChange, Point, ReceivedBatch, Settings, SettingsChange, Slice};
+use convoy_core::{
+    Event, Fix, GroupChange, Point, ReceivedBatch, Segment, Settings, SettingsChange, Slice,
+};
 use convoy_detect::Segments;
 use convoy_detect::cells::{Label, NO_LABEL};
-use convoy_detect::chain::{Collision, Reducer, Scope, Wanted};
+use convoy_detect::chain::{Failure, Reducer, Scope, Wanted};
 use convoy_detect::local::{Local, exchange};
 
 const FIRST: Slice = 10;
@@ -32,7 +34,7 @@ fn events_with_a_change(
     vehicles: &[String],
     slices: usize,
     label: impl Fn(usize, usize) -> Label,
-) -> Result<Vec<Vec<Vec<Event>>>, Collision> {
+) -> Result<Vec<Vec<Vec<Event>>>, Failure> {
     let settings = Settings { lateness_ms: 1_000, reckon_ms_max: 0, look_back_ms: 0, ..settings };
     let mut local = Local::new(settings, SHARDS, FIRST - 1);
     if let Some((from_slice, key)) = changed_from {
@@ -162,4 +164,72 @@ fn two_groups_stay_apart_when_the_settings_change_though_their_labels_have_the_s
     assert_eq!(told(Some((FIRST + 18, Some(KEY)))), told(None));
     // An order of release 0.5.0 has no key. The collision is then an error, and no panic.
     assert!(events(Some((FIRST + 18, None))).is_err());
+}
+
+/// One shard of nine that stand. They are one cluster for three slices, and then two.
+struct Parting(Local);
+
+impl Parting {
+    fn new() -> Self {
+        let settings = Settings { duration_ms: 20_000, group_size: 3, ..Settings::default() };
+        let settings =
+            Settings { lateness_ms: 1_000, reckon_ms_max: 0, look_back_ms: 0, ..settings };
+        let mut local = Local::new(settings.with_first_rule(), 1, FIRST - 1);
+        for slice in FIRST..FIRST + 8 {
+            let (time_ms, mut batch) = (settings.start_of(slice), ReceivedBatch::default());
+            for (lon_e7, vehicle) in (1..).zip(numbered(9)) {
+                let fix = Fix::new(time_ms, Point { lat_e7: 0, lon_e7 });
+                batch.push(vehicle.as_bytes(), &fix, time_ms).unwrap();
+            }
+            local.seal(settings.closed_at(time_ms));
+            local.ingest(&[batch]);
+        }
+        local.seal(FIRST + 6);
+        Self(local)
+    }
+
+    /// The sizes of the groups that start or change in the next slice.
+    fn detect(
+        &mut self,
+        prepare: impl Fn(Reducer) -> Reducer,
+        is_given_up: bool,
+    ) -> Result<Vec<u32>, Failure> {
+        let shard = self.0.shards_mut().next().unwrap();
+        shard.merge();
+        let (slice, segments) = (shard.next(), shard.segments());
+        let label = |it: &Segment| Label::from(slice >= FIRST + 2 && it.ends[0].lon_e7 > 5);
+        let labels = segments.segments().iter().map(label).collect();
+        let (sent, draft) = shard.nominate(&segments, labels, 1, Scope::Restless, KEY);
+        let mut reducer = prepare(Reducer::new(*shard.settings(), slice, 1));
+        let (mut events, request) = reducer.reduce_until(&sent, || is_given_up)?;
+        if !request.is_empty() {
+            let recalled = shard.recall(&segments, &draft, &Wanted::read(&request), 1);
+            events.extend(reducer.reduce(&recalled)?.0);
+        }
+        shard.advance(&draft.finish(&reducer.finish()));
+        let size = |event| if let Event::Group(it) = event { Some(it.size) } else { None };
+        Ok(events.into_iter().filter_map(size).collect())
+    }
+
+    fn until_it_parts() -> Self {
+        let mut story = Self::new();
+        let sizes = [(); 3].map(|()| story.detect(|it| it, false).unwrap());
+        assert_eq!(sizes.concat(), [9]);
+        story
+    }
+}
+
+#[test]
+fn a_set_that_an_earlier_release_held_back_starts_in_the_slice_after() {
+    assert_eq!(Parting::until_it_parts().detect(|it| it, false).unwrap(), [5, 4]);
+
+    let mut story = Parting::until_it_parts();
+    let published = (5, Point { lat_e7: 0, lon_e7: 1 });
+    assert_eq!(story.detect(|it| it.as_published(vec![published]), false).unwrap(), [5]);
+    assert_eq!(story.detect(|it| it, false).unwrap(), [4]);
+}
+
+#[test]
+fn a_reducer_stops_once_its_attempt_is_given_up() {
+    assert!(matches!(Parting::until_it_parts().detect(|it| it, true), Err(Failure::GivenUp)));
 }

@@ -68,14 +68,13 @@ impl Snapshot {
         self.moving.get(number) == Some(&true)
     }
 
-    pub fn are_together(&self, a: usize, b: usize) -> bool {
-        let cluster = |number: usize| *self.clusters.get(number)?;
-        cluster(a).is_some() && cluster(a) == cluster(b)
+    pub fn cluster(&self, number: usize) -> Option<NonZeroU32> {
+        *self.clusters.get(number)?
     }
 
     /// The intersections of a set of vehicles with each cluster.
     fn intersect(&self, set: Vec<usize>) -> Vec<Vec<usize>> {
-        let with_cluster = |number: usize| Some(((*self.clusters.get(number)?)?, number));
+        let with_cluster = |number: usize| Some((self.cluster(number)?, number));
         let mut members = Vec::from_iter(set.into_iter().filter_map(with_cluster));
         members.par_sort_unstable();
         let sets = members.chunk_by(|a, b| a.0 == b.0);
@@ -89,10 +88,19 @@ pub fn refine<'a>(
     set: Vec<usize>,
     snapshots: impl Iterator<Item = &'a Snapshot>,
 ) -> Vec<Vec<usize>> {
+    refine_to(settings.group_size as usize, set, snapshots)
+}
+
+/// Likewise those that have at least so many members.
+pub fn refine_to<'a>(
+    size_min: usize,
+    set: Vec<usize>,
+    snapshots: impl Iterator<Item = &'a Snapshot>,
+) -> Vec<Vec<usize>> {
     let mut sets = vec![set];
     for snapshot in snapshots {
         sets = sets.into_par_iter().flat_map_iter(|set| snapshot.intersect(set)).collect();
-        sets.retain(|set| set.len() >= settings.group_size as usize);
+        sets.retain(|set| set.len() >= size_min);
     }
     sets
 }
@@ -102,7 +110,7 @@ pub fn moves(history: &VecDeque<Snapshot>, number: usize) -> usize {
     history.iter().filter(|it| it.is_moving(number)).count()
 }
 
-pub fn is_under_way(history: &VecDeque<Snapshot>, number: usize) -> bool {
+fn is_under_way(history: &VecDeque<Snapshot>, number: usize) -> bool {
     moves(history, number) > history.len() / 4 + 2
 }
 

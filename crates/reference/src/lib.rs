@@ -33,13 +33,13 @@ use convoy_core::{
     Event, Fix, Kind, Millis, Roster, RouteInput, Settings, SettingsChange, Slice, SliceEvents,
     TripEvent, Vehicle, Verdict,
 };
-use convoy_detect::track::{Trace, clean, place_before_cut};
+use convoy_detect::track::{Trace, clean};
 use convoy_routes::local::Scorer;
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 
 pub use bands::dbscan_in_bands;
-use cuts::{Cut, Member, Present};
+use cuts::{Present, Shares};
 pub use dbscan::dbscan;
 use fleet::Fleet;
 use groups::{Found, Snapshot};
@@ -60,7 +60,7 @@ type Snapshots = (Snapshot, Option<Snapshot>);
 
 /// The first slice to cluster. It shows all the cuts that count from [`shortest_warm_up_from`] on.
 fn warm_up_from(settings: &Settings, first: Slice) -> Slice {
-    // Whether a cut is made depends on the earlier ones of its period.
+    // The members that a piece has lost may be those of somewhat earlier cuts.
     shortest_warm_up_from(settings, first)
         - settings.cut_slices()
         - settings.duration_slices() as Slice
@@ -96,8 +96,8 @@ pub struct Reference {
     /// The latest slices, oldest first: one duration's worth.
     history: VecDeque<Snapshot>,
     jumps: groups::Jumps,
-    /// Those that still count, and the first slice in which any is made.
-    cuts: Vec<Cut>,
+    /// Those that still count, and the first slice in which any group is cut.
+    shares: Shares,
     cuts_from: Slice,
     roster: Roster,
     traces: events::Traces,
@@ -129,7 +129,7 @@ impl Reference {
             waiting: Vec::new(),
             history: VecDeque::new(),
             jumps: groups::Jumps::default(),
-            cuts: Vec::new(),
+            shares: Shares::default(),
             cuts_from: Slice::MIN,
             roster: Roster::default(),
             traces: events::Traces::default(),
@@ -152,7 +152,7 @@ impl Reference {
         Self { restarts, ..self }
     }
 
-    /// Cuts no group before a slice, as a cluster that reached version 5 then.
+    /// Cuts no group before a slice, as a cluster that reached version 6 then.
     pub fn with_cuts_from(self, cuts_from: Slice) -> Self {
         Self { cuts_from, ..self }
     }
@@ -301,77 +301,37 @@ impl Reference {
         })
     }
 
-    /// The cut of a group's members in a slice.
-    fn cut(&self, present: &Present, slice: Slice, numbers: &[usize]) -> Cut {
-        let settings = present.settings;
-        let from = self.earliest_seen_at(slice);
-        let member = |&number: &usize| {
-            let view = clean(settings, &self.fleet.view(settings, from, slice, number));
-            let moves = groups::moves(&self.history, number);
-            let unheard_in = present.place(number).is_none().then_some(slice);
-            Some(Member {
-                number,
-                place: place_before_cut(settings, slice, &view)?,
-                stood: moves <= self.history.len() / 4,
-                drove: 2 * moves >= self.history.len(),
-                unheard_in,
-            })
-        };
-        let members = numbers.iter().filter_map(member).collect();
-        Cut { slice, last: slice + settings.cut_slices() - 1, members }
-    }
-
-    /// Divides a slice's sets into its groups and those that cuts hold back. It also gives the slice's cuts.
+    /// Divides a slice's sets into its groups and those that cuts hold back. It also gives the slice's new shares.
     fn hold_back(
         &self,
         settings: &Settings,
         slice: Slice,
         segments: &Segments,
         sets: Vec<Found>,
-    ) -> ((Vec<Found>, Vec<Found>), Vec<Cut>) {
+    ) -> ((Vec<Found>, Vec<Found>), Shares) {
         let (crowds, small_groups): (Vec<_>, Vec<_>) =
             self.roster.groups.values().partition(|it| it.kind == Kind::Crowd);
-        let heads = crowds.iter().filter_map(|it| self.fleet.number(&it.vehicles[0]));
-        let present = Present {
-            settings,
-            slice,
-            segments,
-            history: &self.history,
-            heads_of_crowds: heads.collect(),
-        };
         let heirs = events::heirs(small_groups.into_iter(), &sets);
         let heirs_of_crowds = events::heirs(crowds.into_iter(), &sets);
-        let mut homes = HashMap::default();
+        let mut judged = HashMap::default();
         for (index, set) in sets.iter().enumerate() {
-            let is_small = settings.warning_sizes().contains(&set.numbers.len());
-            if !heirs.contains(&index) && (is_small || !heirs_of_crowds.contains(&index)) {
-                homes.extend(set.numbers.iter().map(|&number| (number, index)));
+            let is_still_a_crowd = set.kind == Kind::Crowd && heirs_of_crowds.contains(&index);
+            if !heirs.contains(&index) && !is_still_a_crowd {
+                judged.extend(set.numbers.iter().map(|&number| (number, index)));
             }
         }
-        let held_by = |cut: &Cut| {
-            let indexes = cut.members.iter().filter_map(|it| homes.get(&it.number).copied());
-            let mut indexes = BTreeSet::from_iter(indexes);
-            indexes.retain(|&index| present.holds(cut, &sets[index].numbers));
-            indexes
-        };
-        let mut held: BTreeSet<usize> = self.cuts.par_iter().flat_map_iter(held_by).collect();
-        let period = settings.cut_period(slice);
-        let late_cuts = self.cuts.iter().filter(|cut| settings.cut_period(cut.slice) == period);
-        let cut_lately = late_cuts.flat_map(|cut| &cut.members).map(|it| it.number).collect();
-        let mut cuts = Vec::new();
-        for group in self.roster.groups.values().filter(|it| !events::lingers(it, &self.traces)) {
-            let numbers =
-                Vec::from_iter(group.vehicles.iter().flat_map(|it| self.fleet.number(it)));
-            let mut unheard = numbers.clone();
-            unheard.retain(|&it| present.place(it).is_none());
-            if unheard.is_empty() || slice < self.cuts_from {
-                continue;
-            }
-            let cut = self.cut(&present, slice, &numbers);
-            let held_before = held.len();
-            held.extend(held_by(&cut));
-            if held.len() > held_before || present.is_thinned(group, &unheard, &cut_lately) {
-                cuts.push(cut);
+        let (fleet, history) = (&self.fleet, &self.history);
+        let present = Present { settings, slice, fleet, segments, history, sets: &sets, judged };
+        let earlier_cuts = cuts::by_group(&self.shares).into_par_iter();
+        let mut held: BTreeSet<_> = earlier_cuts.flat_map_iter(|it| present.held_by(&it)).collect();
+        let mut shares = Shares::default();
+        for (id, group) in &self.roster.groups {
+            let may_be_cut = slice >= self.cuts_from && !events::lingers(group, &self.traces);
+            let Some(cut) = present.cut(id, group).filter(|_| may_be_cut) else { continue };
+            let pieces = present.held_by(&cut);
+            if !pieces.is_empty() || present.is_thinned(group, &cut) {
+                held.extend(pieces);
+                shares.extend(cut);
             }
         }
         let trusted = self.trusted(settings, slice);
@@ -383,7 +343,20 @@ impl Reference {
                 groups.push(set);
             }
         }
-        ((groups, held_sets), cuts)
+        ((groups, held_sets), shares)
+    }
+
+    /// Ends the warm-up, whose groups have other IDs than the `known` ones.
+    fn adopt(&mut self, known: Roster) {
+        let ids: HashMap<_, _> =
+            known.groups.iter().map(|(id, it)| (&it.vehicles[0], id)).collect();
+        for share in self.shares.values_mut() {
+            let group = self.roster.groups.get(&share.group);
+            if let Some(&id) = group.and_then(|it| ids.get(&it.vehicles[0])) {
+                share.group = id.clone();
+            }
+        }
+        self.roster = known;
     }
 
     /// Reports every closed slice that is still waiting.
@@ -409,13 +382,13 @@ impl Reference {
             self.jumps.note(settings, slice, &segments);
             self.history.push_back(snapshot);
             if let Some(known) = self.known.take_if(|_| slice >= self.first) {
-                self.roster = known;
+                self.adopt(known);
             }
             let is_void = self.restarts.contains(&(slice + 1));
             let ends = is_void.then(|| std::mem::take(&mut self.roster).into_ends());
-            cuts::update(&mut self.cuts, slice, &segments);
+            cuts::update(&mut self.shares, slice, &segments);
             let sets = self.find_groups(settings, slice);
-            let (found, cuts) = self.hold_back(settings, slice, &segments, sets);
+            let (found, shares) = self.hold_back(settings, slice, &segments, sets);
             let place =
                 |vehicle: &str| Some((*segments.get(self.fleet.number(vehicle)?)?)?.ends[1]);
             let lingering = events::lingering(&self.roster, &self.traces);
@@ -424,9 +397,9 @@ impl Reference {
                 (slice, &self.fleet, &segments),
                 (&self.history, &self.jumps),
                 &lingering,
-                &self.cuts,
+                &self.shares,
             );
-            self.cuts.extend(cuts);
+            self.shares.extend(shares);
             let groups = (&mut self.roster, &mut self.traces);
             let are_together = |vehicles: &[Vehicle]| {
                 let set = vehicles.iter().filter_map(|it| self.fleet.number(it)).collect();
@@ -436,7 +409,7 @@ impl Reference {
             if let Some(ends) = ends {
                 (events, self.roster, self.traces) = (ends, Roster::default(), Default::default());
                 warnings.clear();
-                self.cuts.clear();
+                self.shares.clear();
             }
             if slice >= self.first {
                 events.extend(trip_events.into_iter().map(Event::Trip));

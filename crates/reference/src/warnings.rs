@@ -7,7 +7,7 @@ use convoy_detect::track::{Outlook, clean};
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 
-use crate::cuts::Cut;
+use crate::cuts::Shares;
 use crate::fleet::Fleet;
 use crate::groups::{Jumps, Snapshot, refine};
 
@@ -19,26 +19,24 @@ pub struct Warner {
 }
 
 impl Warner {
-    /// `lingering` has the groups that lingered in the slice before, and `cuts` are from earlier slices.
+    /// `lingering` has the groups that lingered in the slice before, and `shares` are from earlier slices.
     pub fn warn(
         &mut self,
         settings: &Settings,
         (slice, fleet, segments): (Slice, &Fleet, &[Option<Segment>]),
         (history, jumps): (&VecDeque<Snapshot>, &Jumps),
         lingering: &Roster,
-        cuts: &[Cut],
+        shares: &Shares,
     ) -> Vec<Warning> {
         self.forming.retain(|_, since| slice - *since <= settings.warning_pause());
         let lingering: HashSet<_> = lingering.groups.values().flat_map(|it| &it.vehicles).collect();
-        let in_cuts: HashSet<_> =
-            cuts.iter().flat_map(|it| &it.members).map(|it| it.number).collect();
         let mut warnings = Vec::new();
         for mut members in forming_sets(settings, slice, fleet, history) {
             members.sort_by_key(|&number| fleet.vehicle(number));
             let vehicles = Vec::from_iter(members.iter().map(|&it| fleet.vehicle(it).clone()));
             let is_known = |it| self.forming.contains_key(it) || lingering.contains(it);
             let is_news = !vehicles.iter().any(is_known)
-                && !members.iter().any(|it| jumps.has(*it) || in_cuts.contains(it));
+                && !members.iter().any(|it| jumps.has(*it) || shares.contains_key(it));
             self.forming.extend(vehicles.iter().map(|vehicle| (vehicle.clone(), slice)));
             if is_news {
                 let place = segments[members[0]].map(|it| it.ends[1]);

@@ -1,4 +1,4 @@
-//! Silence makes no convoy of a crowd, and hides none that leaves it. A failure names its seed.
+//! Silence hides no convoy, and makes few of a crowd. `docs/quality.md` states how few. A failure names its seed.
 //!
 //! Each case is run by the reference and by the shards, which must agree.
 
@@ -7,8 +7,8 @@ use std::f64::consts::TAU;
 use std::ops::Range;
 
 use convoy_core::{
-    Ending, Event, Fix, GroupChange, GroupEvent, Kind, Millis, Point, ReceivedBatch, Roster,
-    Settings, Slice, SliceEvents,
+    Ending, Event, Fix, Group, GroupChange, Kind, Millis, Point, ReceivedBatch, Roster, Settings,
+    Slice, SliceEvents,
 };
 use convoy_detect::Shard;
 use convoy_detect::local::Local;
@@ -20,6 +20,8 @@ use rayon::prelude::*;
 mod common;
 #[path = "../../detect/tests/common/moves.rs"]
 mod moves;
+#[path = "../../../tests/quality.rs"]
+mod quality;
 use common::{moved, seeds};
 
 const START_MS: Millis = 1_780_300_800_000;
@@ -60,8 +62,6 @@ enum Victims {
     Trickle,
     /// Those of one carrier, from one end of the crowd to the other, within so many seconds.
     Sweep(f64),
-    /// All but so many at each end of the crowd.
-    Middle(usize),
 }
 
 #[derive(Clone, Debug)]
@@ -82,8 +82,6 @@ struct Case {
     leave_s: Option<f64>,
     /// When the front half of the crowd does so.
     part_s: Option<f64>,
-    /// When all whose trackers never stop do so.
-    heard_leave_s: Option<f64>,
     end_s: f64,
 }
 
@@ -152,7 +150,7 @@ impl Outage {
     fn lag_s(&self, crowd: &Crowd, vehicle: usize) -> f64 {
         let back_m = (crowd.rank(vehicle) / crowd.lanes) as f64 * crowd.spacing_m;
         match self.victims {
-            Victims::Scattered | Victims::Stretch | Victims::Middle(_) => 0.0,
+            Victims::Scattered | Victims::Stretch => 0.0,
             Victims::Tunnel => back_m / crowd.speed_mps,
             Victims::Trickle => StdRng::seed_from_u64(vehicle as u64).random_range(0.0..300.0),
             Victims::Sweep(span_s) => span_s * crowd.rank(vehicle) as f64 / crowd.size as f64,
@@ -167,7 +165,7 @@ impl Case {
         let outage = Outage::new(rng, &crowd);
         let end_s = outage.span_s.end + 300.0;
         let outage = Some(outage);
-        Self { seed, crowd, end_s, outage, leave_s: None, part_s: None, heard_leave_s: None }
+        Self { seed, crowd, end_s, outage, leave_s: None, part_s: None }
     }
 
     /// A single file, in which the outage opens only a few gaps.
@@ -189,11 +187,10 @@ impl Case {
         case
     }
 
-    fn place_m(&self, vehicle: usize, is_victim: bool, time_s: f64) -> [f64; 2] {
-        let heard_leave_s = self.heard_leave_s.filter(|_| !is_victim);
+    fn place_m(&self, vehicle: usize, time_s: f64) -> [f64; 2] {
         let leave_s = self.leave_s.filter(|_| vehicle < LEAVERS);
         let part_s = self.part_s.filter(|_| self.crowd.rank(vehicle) < self.crowd.size / 2);
-        let Some(leave_s) = leave_s.or(part_s).or(heard_leave_s).filter(|&it| time_s > it) else {
+        let Some(leave_s) = leave_s.or(part_s).filter(|&it| time_s > it) else {
             return self.crowd.place_m(vehicle, time_s);
         };
         // They turn outwards for 15 s, and keep their places in the file.
@@ -217,7 +214,6 @@ impl Case {
             Victims::Scattered | Victims::Trickle | Victims::Sweep(_) => {
                 rng.random_bool(outage.share)
             }
-            Victims::Middle(ends) => (ends..size - ends).contains(&self.crowd.rank(vehicle)),
             Victims::Stretch => (from..from + count).contains(&self.crowd.rank(vehicle)),
         };
         (0..size).map(is_victim).collect()
@@ -235,7 +231,7 @@ impl Case {
             let times_s = (0..).map(|step| phase_s + f64::from(step) * interval_s);
             for time_s in [0.0].into_iter().chain(times_s.take_while(|&it| it < self.end_s + 45.0))
             {
-                let place_m = self.place_m(vehicle, is_victim, time_s);
+                let place_m = self.place_m(vehicle, time_s);
                 let point = moved(origin, place_m.map(|it| it + rng.random_range(-4.0..4.0)));
                 let mut received_s = time_s + delay_s;
                 if let Some(outage) = &self.outage
@@ -309,9 +305,12 @@ impl Case {
     }
 
     fn events(&self) -> Vec<SliceEvents> {
-        let rows = self.rows();
-        let events = self.reference(&rows, Slice::MIN);
-        assert!(self.partitioned(&rows) == events, "the shards differ: {self:?}");
+        self.events_of(&self.rows())
+    }
+
+    fn events_of(&self, rows: &[Row]) -> Vec<SliceEvents> {
+        let events = self.reference(rows, Slice::MIN);
+        assert!(self.partitioned(rows) == events, "the shards differ: {self:?}");
         events
     }
 
@@ -323,18 +322,6 @@ impl Case {
     /// Those of a rule that takes the unheard for gone.
     fn events_without_cuts(&self) -> Vec<SliceEvents> {
         self.reference(&self.rows(), Slice::MAX)
-    }
-
-    /// From when what is heard of the crowd may be a group by itself: once under a quarter of it has
-    /// been alone for the whole duration.
-    fn earned_from(&self) -> Slice {
-        let heard = self.victims().iter().filter(|is_victim| !**is_victim).count();
-        match &self.outage {
-            Some(outage) if heard >= 5 && 4 * heard < self.crowd.size => {
-                slice_of(outage.span_s.start + 180.0)
-            }
-            _ => Slice::MAX,
-        }
     }
 }
 
@@ -393,45 +380,81 @@ fn last_sizes(slices: &[SliceEvents]) -> Vec<usize> {
     roster.groups.values().map(|it| it.vehicles.len()).collect()
 }
 
-/// Runs a trial on each seed. It says whether its case would fail without cuts, as many must.
-fn try_all(count: u64, trial: impl Fn(u64) -> Result<bool, String> + Sync + Send) {
-    let results: Vec<_> = seeds(count).into_par_iter().map(trial).collect();
-    let failures = Vec::from_iter(results.iter().filter_map(|it| it.as_ref().err()));
-    let telling = results.iter().filter(|it| **it == Ok(true)).count();
-    println!("{} cases: {telling} would fail without cuts", results.len());
-    assert!(failures.is_empty(), "{failures:#?}");
-    assert!(6 * telling >= results.len(), "only {telling} cases need a cut");
+/// Counts the cases whose events are wrong, of those that are wrong without cuts and right without the outage.
+fn count_wrong(
+    name: &str,
+    count: u64,
+    draw: impl Fn(u64) -> Case + Sync + Send,
+    is_wrong: impl Fn(&[SliceEvents]) -> bool + Sync,
+) {
+    let try_one = |case: Case| {
+        // Lanes that draw apart, or deep waves, do break a crowd up.
+        if is_wrong(&case.heard().events_without_cuts()) {
+            return None;
+        }
+        let (with_cuts, without) =
+            (is_wrong(&case.events()), is_wrong(&case.events_without_cuts()));
+        assert!(without || !with_cuts, "only the cuts make it wrong: {case:?}");
+        without.then_some(with_cuts)
+    };
+    let results: Vec<bool> = seeds(count).into_par_iter().map(draw).filter_map(try_one).collect();
+    quality::assert_as_stated(&[(name, results.iter().filter(|it| **it).count(), results.len())]);
+}
+
+fn has_an_alert(slices: &[SliceEvents]) -> bool {
+    first_alert(slices).is_some()
 }
 
 #[test]
-fn silence_makes_no_group_of_a_part_of_a_crowd() {
-    try_all(60, |seed| {
-        let case = Case::new(seed);
-        // Lanes that draw apart, or deep waves, do break a crowd up.
-        if first_alert(&case.heard().events_without_cuts()).is_some() {
-            return Ok(false);
-        }
+fn silence_makes_few_groups_of_a_part_of_a_crowd() {
+    count_wrong("outage-small-group", 60, Case::new, has_an_alert);
+}
+
+#[test]
+fn a_crowd_that_falls_silent_at_once_gives_no_other_group_and_ends_as_silent() {
+    seeds(20).into_par_iter().for_each(|seed| {
+        let mut case = Case::new(seed);
+        case.crowd.shear_mps = 0.0;
+        case.crowd.wave_m = 0.0;
+        let outage = case.outage.as_mut().unwrap();
+        outage.span_s.end = outage.span_s.end.max(outage.span_s.start + 250.0);
+        (outage.share, outage.victims) = (1.0, Victims::Scattered);
+        case.end_s = outage.span_s.end + 300.0;
         let events = case.events();
-        if let Some(slice) = first_alert(&events).filter(|&slice| slice < case.earned_from()) {
-            return Err(format!("an alert after {} slices: {case:?}", slice - slice_of(0.0)));
-        }
-        let outage = case.outage.as_ref().unwrap();
-        let is_total = outage.share == 1.0 && !matches!(outage.victims, Victims::Tunnel);
-        if is_total && outage.span_s.end - outage.span_s.start > 240.0 {
-            let ends_as = |ending: Ending| {
-                changes(&events).any(|it| *it == GroupChange::Ended(ending.clone()))
-            };
-            if !ends_as(Ending::Silent) || ends_as(Ending::Dispersed) {
-                return Err(format!("it does not end as silent: {case:?}"));
-            }
-        }
-        Ok(first_alert(&case.events_without_cuts()).is_some())
+        assert!(!has_an_alert(&events), "{case:?}");
+        let mut ends = changes(&events).filter(|it| matches!(it, GroupChange::Ended(_)));
+        assert_eq!(ends.next(), Some(&GroupChange::Ended(Ending::Silent)), "{case:?}");
     });
 }
 
 #[test]
-fn trackers_that_stop_one_after_another_make_no_convoy_of_a_part_of_a_column() {
-    try_all(20, |seed| {
+fn a_jam_that_loses_half_of_its_trackers_for_four_minutes_gives_no_other_group() {
+    let needs_a_cut = |seed| {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut case = Case::new(seed);
+        case.crowd = Crowd {
+            size: rng.random_range(200..=400),
+            lanes: 2,
+            spacing_m: rng.random_range(15.0..25.0),
+            speed_mps: rng.random_range(0.0..6.0),
+            shear_mps: 0.0,
+            wave_m: 0.0,
+            ..case.crowd
+        };
+        let outage = case.outage.as_mut().unwrap();
+        outage.span_s.end = outage.span_s.start + 240.0;
+        (outage.share, outage.victims) = (0.5, Victims::Scattered);
+        case.end_s = outage.span_s.end + 300.0;
+        let events = case.events();
+        assert!(!has_an_alert(&events) && pieces(&events) == 0, "{case:?}");
+        pieces(&case.events_without_cuts()) > 0
+    };
+    assert!(seeds(12).into_par_iter().filter(|&seed| needs_a_cut(seed)).count() >= 4);
+}
+
+#[test]
+fn trackers_that_stop_one_after_another_make_convoys_at_the_stated_rate() {
+    let draw = |seed| {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut case = Case::new(seed);
         case.crowd = Crowd {
@@ -447,20 +470,15 @@ fn trackers_that_stop_one_after_another_make_no_convoy_of_a_part_of_a_column() {
         outage.share = rng.random_range(0.05..0.5);
         outage.victims = Victims::Trickle;
         case.end_s = outage.span_s.end + 500.0;
-        if first_alert(&case.heard().events_without_cuts()).is_some() {
-            return Ok(false);
-        }
-        if let Some(slice) = first_alert(&case.events()) {
-            return Err(format!("an alert after {} slices: {case:?}", slice - slice_of(0.0)));
-        }
-        Ok(first_alert(&case.events_without_cuts()).is_some())
-    });
+        case
+    };
+    count_wrong("outage-trickle", 20, draw, has_an_alert);
 }
 
 /// Before they are unheard, the silent are reckoned along a tangent, far off the road.
 #[test]
-fn silence_on_a_long_bend_makes_no_convoy_of_a_part_of_a_column() {
-    try_all(24, |seed| {
+fn silence_on_a_long_bend_makes_convoys_at_the_stated_rate() {
+    let draw = |seed| {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut case = Case::new(seed);
         let (size, lanes) = (rng.random_range(100..=200), rng.random_range(2..=3));
@@ -477,19 +495,14 @@ fn silence_on_a_long_bend_makes_no_convoy_of_a_part_of_a_column() {
         outage.share = rng.random_range(0.5..0.8);
         outage.victims = Victims::Scattered;
         case.end_s = outage.span_s.end + 240.0;
-        if first_alert(&case.heard().events_without_cuts()).is_some() {
-            return Ok(false);
-        }
-        if let Some(slice) = first_alert(&case.events()).filter(|&it| it < case.earned_from()) {
-            return Err(format!("an alert after {} slices: {case:?}", slice - slice_of(0.0)));
-        }
-        Ok(first_alert(&case.events_without_cuts()).is_some())
-    });
+        case
+    };
+    count_wrong("outage-bend", 24, draw, has_an_alert);
 }
 
 #[test]
-fn silence_makes_no_second_convoy_of_a_part_of_one() {
-    try_all(60, |seed| {
+fn silence_makes_second_convoys_at_the_stated_rate() {
+    let draw = |seed| {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut case = Case::new(seed);
         case.crowd = Crowd {
@@ -504,40 +517,27 @@ fn silence_makes_no_second_convoy_of_a_part_of_one() {
         let outage = case.outage.as_mut().unwrap();
         outage.share = rng.random_range(0.05..0.5);
         outage.victims = *[Victims::Scattered, Victims::Stretch].choose(rng).unwrap();
-        if pieces(&case.heard().events_without_cuts()) > 0 {
-            return Ok(false);
-        }
-        if pieces(&case.events()) > 0 {
-            return Err(format!("{case:?}"));
-        }
-        Ok(pieces(&case.events_without_cuts()) > 0)
-    });
+        case
+    };
+    count_wrong("outage-second-convoy", 60, draw, |events| pieces(events) > 0);
 }
 
 #[test]
-fn silence_makes_no_second_crowd_of_a_part_of_one() {
-    try_all(24, |seed| {
+fn silence_makes_second_crowds_at_the_stated_rate_and_all_merge_again() {
+    let draw = |seed| {
         let mut case = Case::of_large_pieces(seed);
         let outage = case.outage.as_ref().unwrap();
         case.end_s +=
             (0..case.crowd.size).map(|it| outage.lag_s(&case.crowd, it)).fold(0.0, f64::max);
-        if pieces(&case.heard().events_without_cuts()) > 0 {
-            return Ok(false);
-        }
-        let events = case.events();
-        if pieces(&events) > 0 {
-            return Err(format!("a second group: {case:?}"));
-        }
-        if last_sizes(&events) != [case.crowd.size] {
-            return Err(format!("it is not one crowd again: {case:?}"));
-        }
-        Ok(pieces(&case.events_without_cuts()) > 0)
-    });
+        assert_eq!(last_sizes(&case.events()), [case.crowd.size], "{case:?}");
+        case
+    };
+    count_wrong("outage-second-crowd", 24, draw, |events| pieces(events) > 0);
 }
 
 #[test]
 fn a_crowd_that_parts_in_an_outage_is_two_crowds() {
-    try_all(8, |seed| {
+    let is_two = |seed| {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut case = Case::of_large_pieces(seed);
         case.crowd.size = case.crowd.size.max(200);
@@ -549,16 +549,16 @@ fn a_crowd_that_parts_in_an_outage_is_two_crowds() {
         case.end_s = part_s + 120.0;
         let sizes = last_sizes(&case.events());
         let has_two = |sizes: &[usize]| sizes.iter().filter(|&&size| size > 50).count() >= 2;
-        if has_two(&last_sizes(&case.events_without_cuts())) && !has_two(&sizes) {
-            return Err(format!("{sizes:?}: {case:?}"));
-        }
-        Ok(has_two(&sizes))
-    });
+        let is_due = has_two(&last_sizes(&case.events_without_cuts()));
+        assert!(has_two(&sizes) || !is_due, "{sizes:?}: {case:?}");
+        has_two(&sizes)
+    };
+    assert!(seeds(8).into_par_iter().filter(|&seed| is_two(seed)).count() >= 2);
 }
 
 #[test]
-fn a_standing_crowd_that_is_heard_again_bit_by_bit_is_no_small_group() {
-    try_all(24, |seed| {
+fn a_standing_crowd_that_fades_and_returns_is_a_small_group_at_the_stated_rate() {
+    let draw = |seed| {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut case = Case::new(seed);
         case.crowd = Crowd {
@@ -576,27 +576,9 @@ fn a_standing_crowd_that_is_heard_again_bit_by_bit_is_no_small_group() {
         let sweep = Victims::Sweep(rng.random_range(150.0..300.0));
         outage.victims = *[sweep, Victims::Trickle].choose(rng).unwrap();
         case.end_s = outage.span_s.end + 540.0;
-        // Those that are heard throughout may be few enough to be a group by themselves.
-        let victims = case.victims();
-        let is_of_victims = |event: &Event| match event {
-            Event::Group(GroupEvent {
-                kind,
-                change: GroupChange::Started { vehicles, .. },
-                ..
-            }) => {
-                let back = vehicles.iter().filter(|it| victims[it[1..].parse::<usize>().unwrap()]);
-                *kind != Kind::Crowd && 2 * back.count() > vehicles.len()
-            }
-            _ => false,
-        };
-        let has_one =
-            |slices: &[SliceEvents]| slices.iter().flat_map(|it| &it.events).any(is_of_victims);
-        let events = case.events();
-        if has_one(&events) || first_alert(&events).is_some_and(|it| it < case.earned_from()) {
-            return Err(format!("{case:?}"));
-        }
-        Ok(has_one(&case.events_without_cuts()))
-    });
+        case
+    };
+    count_wrong("outage-fading", 24, draw, has_an_alert);
 }
 
 /// For each seed, by how many slices an outage delays five that leave at a time drawn from its span.
@@ -627,50 +609,120 @@ fn five_that_leave_a_crowd_before_or_after_an_outage_are_reported_no_later_for_i
     assert!(delays.iter().all(|&slices| slices <= 0), "{delays:?}");
 }
 
-/// Where all their neighbours are unheard, only time tells that they are on their own.
 #[test]
 fn five_that_leave_a_crowd_in_an_outage_are_reported_and_most_of_them_in_time() {
     let delays = delays(|rng, span_s| rng.random_range(span_s.start - 30.0..span_s.end));
     assert!(delays[delays.len() / 2] <= 0, "{delays:?}");
     assert!(delays[delays.len() * 4 / 5] <= 3, "{delays:?}");
+    assert!(delays.iter().all(|&slices| slices <= 20), "{delays:?}");
 }
 
-/// The packs leave a row of parked trucks, and keep the distance at which they stood. Each is then the
-/// other's witness. Gives the sizes of the groups four minutes later.
-fn sizes_after_two_packs_leave(seed: u64, sizes: Range<usize>) -> (usize, Vec<usize>) {
-    let rng = &mut StdRng::seed_from_u64(seed);
-    let mut case = Case::new(seed);
-    let pack = rng.random_range(sizes);
-    case.crowd = Crowd {
-        size: 2 * pack + rng.random_range(30..80),
-        lanes: 1,
-        spacing_m: rng.random_range(12.0..25.0),
-        speed_mps: 0.0,
-        shear_mps: 0.0,
-        wave_m: 0.0,
-        ..case.crowd
-    };
-    let outage = case.outage.as_mut().unwrap();
-    let leave_s = outage.span_s.start + rng.random_range(40.0..150.0);
-    case.heard_leave_s = Some(leave_s);
-    case.end_s = leave_s + 240.0;
-    outage.span_s.end = case.end_s + 60.0;
-    outage.victims = Victims::Middle(pack);
-    (pack, last_sizes(&case.events()))
+/// The fixes, one in 10 s, of vehicles that are heard wherever they have a place.
+fn told(size: usize, end_s: f64, place_m: impl Fn(usize, f64) -> Option<[f64; 2]>) -> Vec<Row> {
+    let mut rows = Vec::new();
+    for time_s in (0..end_s as usize + 45).map(|it| it as f64) {
+        for vehicle in (0..size).filter(|it| time_s == 0.0 || it % 10 == time_s as usize % 10) {
+            let Some(place_m) = place_m(vehicle, time_s) else { continue };
+            let fix = Fix::new(millis(time_s), moved(Point::from_degrees(48.0, 11.0), place_m));
+            rows.push((fix.time_ms, format!("v{vehicle:03}"), fix));
+        }
+    }
+    rows
+}
+
+fn events_told(
+    size: usize,
+    end_s: f64,
+    place_m: impl Fn(usize, f64) -> Option<[f64; 2]>,
+) -> Vec<SliceEvents> {
+    Case { end_s, ..Case::new(size as u64) }.events_of(&told(size, end_s, place_m))
+}
+
+/// The first slice from a time on in which a group that is no crowd has just these vehicles.
+fn found_from(slices: &[SliceEvents], from_s: f64, vehicles: Range<usize>) -> Option<Slice> {
+    let vehicles = Vec::from_iter(vehicles.map(|vehicle| format!("v{vehicle:03}")));
+    let mut roster = Roster::default();
+    let found = slices.iter().find(|slice| {
+        roster.apply(&slice.events);
+        let is_it = |it: &Group| it.kind != Kind::Crowd && it.vehicles == vehicles;
+        slice.slice >= slice_of(from_s) && roster.groups.values().any(is_it)
+    });
+    found.map(|it| it.slice)
 }
 
 #[test]
-fn two_packs_that_leave_a_silent_lay_by_are_reported_within_four_minutes() {
-    seeds(16).into_par_iter().for_each(|seed| {
-        let (pack, sizes) = sizes_after_two_packs_leave(seed, 12..26);
-        assert_eq!(sizes, [pack, pack], "seed {seed}");
+fn those_of_a_convoy_that_drive_on_after_a_silent_break_are_reported_in_time() {
+    for (size, drivers) in [(12, 11), (12, 5), (20, 19), (40, 12), (70, 45)] {
+        let events = events_told(size, 800.0, |vehicle, time_s| {
+            let is_off = time_s >= 320.0 && (time_s < 550.0 || vehicle >= drivers);
+            let driven_s = time_s.min(300.0) + (time_s - 560.0).max(0.0);
+            (!is_off).then_some([15.0 * driven_s - 30.0 * vehicle as f64, 0.0])
+        });
+        let found = found_from(&events, 550.0, 0..drivers);
+        assert!(found.is_some_and(|it| it <= slice_of(560.0 + 180.0)), "{drivers} of {size}");
+    }
+}
+
+/// Each pack keeps the distance from the other at which it stood, as the pieces of a queue would.
+#[test]
+fn packs_that_leave_a_silent_lay_by_together_are_at_most_200_s_late() {
+    let stories =
+        [(15, 30, 0.0), (26, 30, 0.0), (16, 30, 50.0), (15, 6, 0.0), (26, 6, 0.0), (30, 9, 70.0)];
+    stories.into_par_iter().for_each(|(pack, between, halt_s): (usize, usize, f64)| {
+        let (size, leave_s) = (2 * pack + between, 400.0);
+        let [heard, silent] = [false, true].map(|has_outage| {
+            events_told(size, 800.0, |vehicle, time_s| {
+                let stays = (pack..pack + between).contains(&vehicle);
+                let since_s = if stays { 0.0 } else { (time_s - leave_s).max(0.0) };
+                let driven_s = (since_s / 120.0).floor() * (120.0 - halt_s)
+                    + (since_s % 120.0).min(120.0 - halt_s);
+                let is_off = has_outage && stays && time_s >= 300.0;
+                (!is_off).then_some([20.0 * vehicle as f64, 15.0 * driven_s])
+            })
+        });
+        for vehicles in [0..pack, pack + between..size] {
+            let due = found_from(&heard, leave_s, vehicles.clone()).expect("it is a group");
+            let found = found_from(&silent, leave_s, vehicles.clone());
+            assert!(found.is_some_and(|it| it <= due + 20), "{vehicles:?} of {size}: {found:?}");
+        }
     });
 }
 
 #[test]
-fn a_queue_that_drives_off_in_an_outage_is_no_convoy_while_a_crowd_of_it_is_heard() {
-    seeds(8).into_par_iter().for_each(|seed| {
-        let (pack, sizes) = sizes_after_two_packs_leave(seed, 26..30);
-        assert!(!sizes.contains(&pack), "seed {seed}: {sizes:?}");
+fn standing_lanes_side_by_side_stay_one_crowd_through_a_long_outage() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let lanes = (0..240).map(|it| [40.0 * f64::from(it % 60), 80.0 * f64::from(it / 60)]);
+    let places = Vec::from_iter(lanes.chain((0..8).map(|it| [-40.0, 40.0 * f64::from(it)])));
+    let victims = Vec::from_iter(places.iter().map(|_| rng.random_bool(0.15)));
+    let events = events_told(places.len(), 1_200.0, |vehicle, time_s| {
+        (!victims[vehicle] || !(300.0..900.0).contains(&time_s)).then_some(places[vehicle])
     });
+    assert!(!has_an_alert(&events));
+    assert_eq!((pieces(&events), last_sizes(&events)), (0, vec![places.len()]));
+}
+
+/// In each slice, one in 45 of the port switches off for 70 s.
+#[test]
+fn a_crowd_that_is_cut_in_every_slice_takes_no_more_room_for_it() {
+    let rows = told(900, 1_200.0, |vehicle, time_s| {
+        let is_off = time_s > 200.0 && (time_s as usize / 10 + vehicle / 10) % 45 < 7;
+        (!is_off).then_some([vehicle % 30, vehicle / 30].map(|it| 5.0 * it as f64))
+    });
+    let (settings, mut sizes) = (settings(), Vec::new());
+    let mut local = Local::new(settings, 1, settings.closed_at(START_MS));
+    let mut rows = rows.iter().peekable();
+    for slice in local.next()..slice_of(1_200.0) {
+        let mut batch = ReceivedBatch::default();
+        while let Some((ms, id, fix)) = rows.next_if(|row| row.0 < settings.close_of(slice)) {
+            batch.push(id.as_bytes(), fix, *ms).unwrap();
+        }
+        local.ingest(&[batch]);
+        local.seal(slice);
+        local.detect_under(&local.plan(1), 1, |_| {});
+        let shard = local.shards_mut().next().unwrap();
+        shard.merge();
+        sizes.push(shard.capture().save().len());
+    }
+    let (uncut, last) = (sizes[22], sizes[sizes.len() - 1]);
+    assert!((uncut + 900 * 10..uncut + 900 * 40).contains(&last), "{sizes:?}");
 }

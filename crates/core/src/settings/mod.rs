@@ -210,12 +210,6 @@ impl Settings {
         self.gap_ms_max / self.slice_ms
     }
 
-    /// The number of the period, one duration long, in which a slice lies. Periods are fixed so that no
-    /// cut depends on a chain of earlier ones, which a warm-up could not follow.
-    pub fn cut_period(&self, slice: Slice) -> i64 {
-        slice.div_euclid(self.duration_slices() as Slice)
-    }
-
     /// Whether a group that has lost its members did so for want of their positions.
     pub fn is_silent(&self, members: usize, with_segments: usize) -> bool {
         with_segments < self.group_size as usize || 2 * with_segments <= members

@@ -42,6 +42,7 @@ pub use part::{Clustered, cluster};
 pub use plan::{CellInfo, Plan};
 pub use scatter::{Routing, scatter};
 pub use stitch::stitch;
+pub(crate) use sweep::components;
 
 use convoy_core::Settings;
 

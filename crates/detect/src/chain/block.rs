@@ -6,14 +6,12 @@
 
 use std::cmp::Reverse;
 
-use convoy_core::{Ending, GroupChange, GroupEvent, GroupId, Kind, Point, Settings, Vehicle};
-use foldhash::HashSet;
-use xxhash_rust::xxh3::xxh3_64;
+use convoy_core::{Ending, GroupChange, GroupEvent, GroupId, Point, Settings, Vehicle};
 
-use super::cut::{self, CutId, Cuts, Fellow};
+use super::cut::{self, Fellow, Pieces, Share};
 use super::wire::text;
-use super::{Banner, Candidate, Collision, Course, Linger, Notice, Reducer, confirm, kind, spread};
-use super::{Labels, NO_LABELS, Order};
+use super::{Banner, Candidate, Course, Failure, Linger, Notice, Reducer, confirm, kind, spread};
+use super::{Labels, NO_LABELS, across_blocks};
 use crate::cells::NO_LABEL;
 
 /// The members that have both labels in common.
@@ -109,26 +107,36 @@ struct New<'a> {
     parent: Option<(usize, usize)>,
 }
 
+impl<'a> New<'a> {
+    fn members(&self) -> impl Iterator<Item = &'a Candidate<'a>> + Clone {
+        self.overlaps.iter().flat_map(|overlap| overlap.members)
+    }
+
+    fn size(&self) -> usize {
+        self.overlaps.iter().map(|overlap| overlap.size).sum()
+    }
+}
+
 /// Decides several blocks as one table. The members of a group that lingers may lie in any of them.
 pub fn decide_together(
     members: &mut [Candidate],
-    cuts: &Cuts,
+    pieces: &Pieces,
     out: &mut Reducer,
-) -> Result<(), Collision> {
+) -> Result<(), Failure> {
     for member in &mut *members {
-        let within_block = |labels: Labels| match labels {
-            NO_LABELS => NO_LABELS,
-            _ => xxh3_64(bytemuck::bytes_of(&[labels, member.digest])),
-        };
-        member.label = within_block(member.label);
+        member.label = across_blocks(member.label, member.digest);
         if !member.lingers {
-            member.old_label = within_block(member.old_label);
+            member.old_label = across_blocks(member.old_label, member.digest);
         }
     }
-    decide(members, cuts, out)
+    decide(members, pieces, out)
 }
 
-pub fn decide(members: &mut [Candidate], cuts: &Cuts, out: &mut Reducer) -> Result<(), Collision> {
+pub fn decide(
+    members: &mut [Candidate],
+    pieces: &Pieces,
+    out: &mut Reducer,
+) -> Result<(), Failure> {
     members.sort_unstable_by_key(|member| (member.label, member.old_label));
     let old = |c: &Candidate| {
         Some(Old {
@@ -146,9 +154,9 @@ pub fn decide(members: &mut [Candidate], cuts: &Cuts, out: &mut Reducer) -> Resu
         (1..=old.banner.size as usize).contains(&old.overlaps.iter().map(|it| it.size).sum())
     };
     if !olds.iter().all(adds_up) {
-        return Err(Collision);
+        return Err(Failure::Collision);
     }
-    let is_held = held_back(&news, &olds, cuts, out);
+    let is_held = held_back(&news, &olds, pieces, out);
     if is_held.contains(&true) {
         withdraw(&mut news, &mut olds, &is_held);
     }
@@ -215,47 +223,40 @@ fn tabulate<'a>(
 }
 
 /// Which of the new groups a cut holds back. It also makes this slice's cuts.
-fn held_back(news: &[New], olds: &[Old], cuts: &Cuts, out: &mut Reducer) -> Vec<bool> {
-    let mut is_held = vec![false; news.len()];
-    if cuts.is_empty() || !out.makes_cuts {
-        return is_held;
-    }
+fn held_back(news: &[New], olds: &[Old], pieces: &Pieces, out: &mut Reducer) -> Vec<bool> {
     let settings = &out.settings.clone();
-    let small_olds = olds.iter().filter(|old| old.banner.kind != Kind::Crowd);
-    let heirs = HashSet::from_iter(small_olds.filter_map(|old| old.bequest()?.new));
-    let all_heirs = HashSet::from_iter(olds.iter().filter_map(|old| old.bequest()?.new));
-    // The members of each set that a cut may hold back.
-    let mut sets = vec![None; news.len()];
-    for (index, new) in news.iter().enumerate() {
-        let size = new.overlaps.iter().map(|overlap| overlap.size).sum();
-        // A small heir would turn a crowd into a convoy. A large one only carries it on.
-        let exempt = if settings.warning_sizes().contains(&size) { &heirs } else { &all_heirs };
-        if exempt.contains(&index) {
-            continue;
+    let mut is_judged = vec![true; news.len()];
+    for old in olds {
+        if let Some(heir) = old.bequest().and_then(|overlap| overlap.new) {
+            is_judged[heir] &= !cut::is_exempt(settings, old.banner.kind, news[heir].size());
         }
-        let members = new.overlaps.iter().flat_map(|overlap| overlap.members);
-        let set = HashSet::from_iter(members.map(|member| member.vehicle));
-        is_held[index] = cuts.hold(settings, &set);
-        sets[index] = Some(set);
+    }
+    if !out.makes_cuts {
+        let is_held = |(new, is_judged)| is_judged && was_held_back(new, out);
+        return news.iter().zip(is_judged).map(is_held).collect();
+    }
+    let mut is_held = vec![false; news.len()];
+    for (index, new) in news.iter().enumerate() {
+        is_held[index] = is_judged[index] && pieces.hold(settings, new.members());
     }
     for old in olds {
         let unheard = old.newly_unheard(out);
         if unheard.is_empty() {
             continue;
         }
-        let fellows: Vec<Fellow> = old.members().filter_map(|it| cuts.fresh(it.vehicle)).collect();
-        let mut is_cut = cut::is_thinned(settings, (old.banner.kind, old.banner.size), &unheard);
-        for index in old.overlaps.iter().filter_map(|overlap| overlap.new) {
-            let Some(set) = sets[index].as_ref().filter(|_| !is_held[index]) else { continue };
-            is_held[index] = cut::holds(settings, out.slice, &fellows, set);
-            is_cut |= is_held[index];
+        let (slice, tag) = (out.slice, cut::tag(&old.banner.id));
+        let share = |member| Share::new(settings, slice, tag, member);
+        let mut judged = Vec::from_iter(old.overlaps.iter().filter_map(|overlap| overlap.new));
+        judged.retain(|&index| is_judged[index]);
+        if !judged.is_empty() {
+            let fellows = old.members().map(|member| Fellow::fresh(member, share(member)));
+            let pieces = Pieces::new(settings, slice, fellows.collect());
+            judged.retain(|&index| pieces.hold(settings, news[index].members()));
         }
-        if is_cut {
-            let last = out.slice + settings.cut_slices() - 1;
-            let id = CutId { slice: out.slice, last, tag: old.tag(out) };
-            for fellow in fellows {
-                out.order(fellow.vehicle, fellow.key, &Order::Notify(Notice::Cut(id, fellow.then)));
-            }
+        judged.iter().for_each(|&index| is_held[index] = true);
+        let group = (old.banner.kind, old.banner.size);
+        if !judged.is_empty() || cut::is_thinned(settings, group, &unheard) {
+            old.members().for_each(|member| out.notify(member, Notice::Cut(share(member))));
         }
     }
     if let Some(trusts) = &out.trust {
@@ -264,6 +265,18 @@ fn held_back(news: &[New], olds: &[Old], cuts: &Cuts, out: &mut Reducer) -> Vec<
         }
     }
     is_held
+}
+
+/// Whether a slice that is run [as it was published](Reducer::as_published) had no event for a set.
+fn was_held_back(new: &New, out: &mut Reducer) -> bool {
+    let place = smallest(&new.overlaps).place.expect("a member has a segment");
+    let was_held =
+        out.published.as_ref().is_some_and(|it| !it.contains(&(new.size() as u32, place)));
+    if was_held {
+        // Otherwise its members might be quiet in the next slice, in which it is a group.
+        new.members().for_each(|it| out.notify(it, Notice::Cut(Share::void(out.slice))));
+    }
+    was_held
 }
 
 /// Takes the sets that are held back out of the table.
@@ -297,8 +310,8 @@ fn may_start(Reducer { settings, trust, .. }: &Reducer, set: &[Candidate]) -> bo
 
 /// Starts a new group or continues its parent, and returns its ID.
 fn carry_on(index: usize, new: &New, olds: &[Old], out: &mut Reducer) -> GroupId {
-    let (bearer, size) = (smallest(&new.overlaps), new.overlaps.iter().map(|o| o.size).sum());
-    let moving = new.overlaps.iter().flat_map(|o| o.members).map(|c| usize::from(c.moving)).sum();
+    let (bearer, size) = (smallest(&new.overlaps), new.size());
+    let moving = new.members().map(|c| usize::from(c.moving)).sum();
     let kind = kind(&out.settings, size, moving);
     let (id, change) = if let Some((parent, _)) = new.parent {
         let Old { banner, overlaps, .. } = &olds[parent];
@@ -314,8 +327,8 @@ fn carry_on(index: usize, new: &New, olds: &[Old], out: &mut Reducer) -> GroupId
         let mut from: Vec<GroupId> = sources.map(|old| olds[old].banner.id.clone()).collect();
         from.sort_unstable();
         let id = GroupId { born: out.slice, vehicle: text(bearer.vehicle) };
-        let jumped = new.overlaps.iter().flat_map(|o| o.members).filter(|c| c.has_jumped).count();
-        let places = new.overlaps.iter().flat_map(|o| o.members).filter_map(|c| c.place);
+        let jumped = new.members().filter(|c| c.has_jumped).count();
+        let places = new.members().filter_map(|c| c.place);
         let coinciding = most_at_one(places);
         let suspect = Settings::is_suspect(size, jumped.max(coinciding));
         (id, GroupChange::Started { vehicles: vehicles(new.overlaps.iter()), from, suspect })

@@ -1,153 +1,269 @@
 //! Holding back the pieces into which silence has cut a group.
 //!
-//! A vehicle without a segment links nobody, so a crowd falls apart when some of its trackers stop. A
-//! *cut* records who was in such a group, and where. Its members are each other's *fellows*. A set of
-//! fellows is no group of its own until the others show that it has left them.
+//! A vehicle without a segment links nobody, so a crowd falls apart when some of its trackers stop. Each
+//! member of such a group then gets a [`Share`] in the group's *cut*, in place of any earlier one. The
+//! members of a cut are each other's *fellows*. A *piece* is the fellows that are in one set, and a *part*
+//! is those that are still near each other. While fellows are missing, a part gives one group at most.
 //!
-//! Each member's shard keeps its [`Share`] in a cut. A reducer that meets such a set asks for the cut, and
-//! gets all its fellows in the second round. See `journal/unheard-is-not-gone.md`.
+//! A reducer that meets a piece asks for its cut, and gets the fellows in the second round. It goes through
+//! them once for all pieces. See `journal/one-share-a-vehicle.md`.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
 
-use convoy_core::{Kind, Point, Settings, Slice};
-use foldhash::HashSet;
+use convoy_core::{GroupId, Kind, Point, Segment, Settings, Slice};
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::places::Places;
-use super::{Candidate, NO_LABELS, SAME_LABELS, is_under_way, quiet};
-use crate::cells::Label;
+use super::{Candidate, Labels, NO_LABELS, SAME_LABELS, quiet};
+use crate::cells::{Label, NO_LABEL, components};
 
-/// A group is thinned if one in so many of its members falls silent in one slice.
-const THINNED_BY_ONE_IN: usize = 20;
-/// A crowd is cut once a period for so few, even if they stand. In a jam, trips end at about half that rate.
-const FADING_BY_ONE_IN: usize = 50;
-/// A set is in doubt if one in so many of its former neighbours is missing.
-const DOUBTED_BY_ONE_IN: usize = 4;
-/// How many of the fellows that were nearest to a set, and are heard, are asked where it is.
-const WITNESSES: usize = 16;
-/// A witness is away once its distance has doubled, or grown by the first of these, and then by the second.
-/// Less than that happens within a jam, as it stretches.
-const STRETCH_RADII_MAX: f64 = 10.0;
-const AWAY_RADII: f64 = 3.0;
-/// So far around a set, fellows count as its surroundings.
-const AROUND_RADII: f64 = 5.0;
-/// With few witnesses, what is heard stands for the group if it is one in so many of its members.
-const SAMPLE_OF_ONE_IN: usize = 4;
+/// A chain of steps of up to so many radii joins a part.
+const NEAR_RADII: f64 = 5.0;
+/// So many missing fellows are an outage. Fewer may be trips that have ended.
+const OUTAGE_ONE_IN: usize = 4;
+/// Fewer losses than this are ordinary: in a jam, trips end at about half that rate in each slice.
+const NOTABLE_ONE_IN: usize = 50;
+/// A set stands if fewer of its segments move. Noise moves some.
+const STANDING_ONE_IN: usize = 9;
 
-/// Names a cut.
+/// Stands for the group that a cut is of.
+pub fn tag(id: &GroupId) -> u64 {
+    xxh3_64_with_seed(id.vehicle.as_bytes(), id.born as u64)
+}
+
+/// What a vehicle remembers of the latest cut of a group that it was in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct CutId {
-    pub slice: Slice,
-    /// The last slice in which it can hold a set back.
-    pub last: Slice,
-    /// Stands for its group.
+#[repr(Rust, packed(4))]
+pub struct Share {
     pub tag: u64,
+    /// The last slice in which it counts, and in how many it does, from that of the cut on.
+    pub last: Slice,
+    pub slices: u16,
+    /// Whether the vehicle had been driving up to the cut.
+    pub drove: bool,
+    /// Whether it has been without a segment, from the cut's slice on.
+    pub was_unheard: bool,
 }
 
-impl CutId {
-    /// What it is asked for by. Two cuts of one name only meet on one reducer.
-    pub fn name(self) -> u64 {
-        xxh3_64_with_seed(&self.slice.to_le_bytes(), self.tag)
-    }
-}
-
-/// How much a member had moved in the duration up to its cut. A count would lose its meaning when the
-/// duration changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Gait {
-    Stood,
-    Crept,
-    Drove,
-}
-
-impl Gait {
-    /// That of a vehicle that was moving in so many segments.
-    pub fn of(settings: &Settings, moving: u8) -> Self {
-        if moving <= quiet::moving_max(settings) {
-            Self::Stood
-        } else if 2 * usize::from(moving) < settings.duration_slices() {
-            Self::Crept
-        } else {
-            Self::Drove
+impl Share {
+    /// That of a member of a group that is cut in a slice.
+    pub fn new(settings: &Settings, slice: Slice, tag: u64, member: &Candidate) -> Self {
+        Self {
+            tag,
+            last: slice + settings.cut_slices() - 1,
+            slices: settings.cut_slices() as u16,
+            drove: drove(settings, member),
+            was_unheard: member.place.is_none(),
         }
     }
+
+    /// One that counts in no slice. Up to `last`, it only keeps its vehicle's slot, and has it speak.
+    pub fn void(last: Slice) -> Self {
+        Self { tag: 0, last, slices: 0, drove: false, was_unheard: true }
+    }
+
+    /// That of its cut.
+    pub fn slice(self) -> Slice {
+        self.last + 1 - Slice::from(self.slices)
+    }
+
+    pub fn counts_in(self, slice: Slice) -> bool {
+        (self.slice()..=self.last).contains(&slice)
+    }
 }
 
-/// What a cut records of one member.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Share {
-    /// Where it was before any member had fallen silent.
-    pub place: Point,
-    pub gait: Gait,
-    /// The first slice, from that one on, in which it had no segment.
-    pub unheard_in: Option<Slice>,
+/// One of the many shares that a vehicle could have under cluster version 5.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OldShare {
+    slice: Slice,
+    pub last: Slice,
+    tag: u64,
+    place: Point,
+    gait: u32,
+    unheard_in: Option<Slice>,
 }
 
-/// A member of a cut, then and now.
+/// Whether a vehicle has been moving for most of the duration. One that parks has slowed down first.
+fn drove(settings: &Settings, member: &Candidate) -> bool {
+    usize::from(member.moving + quiet::moving_max(settings)) >= settings.duration_slices()
+}
+
+/// A member of a cut, as it is in slice `n`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Fellow<'a> {
-    /// `None` for a cut that may be made in this slice.
-    pub cut: Option<CutId>,
+    pub share: Share,
     pub vehicle: &'a [u8],
     pub key: u32,
-    pub then: Share,
-    /// Where it is at the end of slice `n`, if it has a segment.
+    /// Where it is at the slice's end, if it has a segment.
     pub place: Option<Point>,
-    /// In how many of the slices `n-D+1` to `n` it was moving.
-    pub moving: u8,
-    /// Its labels in slices `n-D+1` and `n`.
-    pub first_cluster: Label,
+    /// Stands for its labels in the slices `n-D+1` to `n`, or is [`NO_LABELS`].
+    pub set: Labels,
     pub cluster: Label,
-    /// Whether it is the smallest member of a crowd of slice `n-1`.
-    pub heads_a_crowd: bool,
 }
 
-/// The fellows that a reducer has been sent.
+impl<'a> Fellow<'a> {
+    /// A member of a group that is cut in this slice. Nobody has returned or waited yet, so it
+    /// does not matter that few candidates name their cluster.
+    pub fn fresh(member: &Candidate<'a>, share: Share) -> Self {
+        let &Candidate { vehicle, key, place, label: set, cluster, .. } = member;
+        Self { share, vehicle, key, place, set, cluster }
+    }
+
+    /// Whether it is unheard, or has been and links nobody yet.
+    fn is_missing(&self) -> bool {
+        self.share.was_unheard && self.cluster == NO_LABEL
+    }
+}
+
+/// What a cut knows of one of its pieces.
+pub struct Piece {
+    size: usize,
+    /// The slices since the earliest cut that one of its members has a share in.
+    age: Slice,
+    is_largest: bool,
+    part: Company,
+    cluster: Company,
+    /// The fellows that count for it, and those of them that are missing.
+    fellows: usize,
+    missing: usize,
+    missing_drivers: usize,
+}
+
+/// The fellows in one part, or in one cluster.
+#[derive(Clone, Copy, Default)]
+struct Company {
+    size: usize,
+    /// Whether one is heard again, but not yet for long enough to be in a piece.
+    has_returner: bool,
+    has_larger_piece: bool,
+}
+
+impl Company {
+    fn add(&mut self, fellow: &Fellow) {
+        self.size += 1;
+        self.has_returner |= fellow.share.was_unheard && fellow.set == NO_LABELS;
+    }
+
+    /// As the largest of its remaining pieces sees it.
+    fn for_next_piece(&mut self) -> Self {
+        std::mem::replace(self, Self { has_larger_piece: true, ..*self })
+    }
+}
+
+impl Piece {
+    /// Whether it holds back the set that it is in, whose members were moving in so many segments.
+    fn holds(&self, settings: &Settings, size: usize, moving: usize) -> bool {
+        if 2 * self.size <= size {
+            return false;
+        }
+        let (kind, duration) = (super::kind(settings, size, moving), settings.duration_slices());
+        let &Self { fellows, missing, missing_drivers, part, cluster, .. } = self;
+        let crowd_above = settings.crowd_above as usize;
+
+        // Trackers that stop at once are reckoned for different times, so what is left may be silent too.
+        let is_fading = self.age < settings.onset_slices() && OUTAGE_ONE_IN * missing >= fellows;
+        if is_fading && !(kind == Kind::Crowd && self.is_largest) {
+            return true;
+        }
+        let stands = STANDING_ONE_IN * moving < size * duration;
+        let silence_explains_it = cluster.has_returner
+            || OUTAGE_ONE_IN * missing >= fellows
+            || NOTABLE_ONE_IN * missing_drivers >= fellows
+            || stands && missing > 0;
+        let is_a_splinter = part.has_larger_piece || part.size > crowd_above && kind != Kind::Crowd;
+        if !(silence_explains_it && is_a_splinter) {
+            return false;
+        }
+        let is_with_its_group = cluster.has_larger_piece || cluster.size > crowd_above;
+        // A true convoy may keep near the others and send the same fixes, so its wait has an end.
+        let wait = if part.size > crowd_above { duration + duration / 2 } else { duration };
+        kind == Kind::Crowd || stands || is_with_its_group || self.age < wait as Slice
+    }
+}
+
+/// The pieces of some cuts, each by the key of its smallest member.
 #[derive(Default)]
-pub struct Cuts<'a> {
-    members: BTreeMap<CutId, Vec<Fellow<'a>>>,
-    /// The cuts that each vehicle is in, in order.
-    of_vehicles: Vec<(&'a [u8], CutId)>,
-    /// Those for the cuts that may be made in this slice, by vehicle.
-    fresh: BTreeMap<&'a [u8], Fellow<'a>>,
+pub struct Pieces(HashMap<u32, Piece>);
+
+impl Pieces {
+    /// `fellows` are all those of some cuts.
+    pub fn new(settings: &Settings, slice: Slice, mut fellows: Vec<Fellow>) -> Self {
+        fellows.sort_unstable_by_key(|it| (it.share.tag, it.place.is_none(), it.set));
+        let mut pieces = Self::default();
+        for cut in fellows.chunk_by(|a, b| a.share.tag == b.share.tag) {
+            pieces.add(settings, slice, cut);
+        }
+        pieces
+    }
+
+    /// The heard `fellows` come first, by their sets.
+    fn add(&mut self, settings: &Settings, slice: Slice, fellows: &[Fellow]) {
+        let places = Vec::from_iter(fellows.iter().map_while(|it| it.place).map(Segment::standing));
+        let heard = &fellows[..places.len()];
+        let (part_count, part_of) = components(NEAR_RADII * settings.radius_m, &places);
+        let mut parts = vec![Company::default(); part_count];
+        let mut clusters = HashMap::<Label, Company>::default();
+        for (fellow, &part) in heard.iter().zip(&part_of) {
+            parts[part as usize].add(fellow);
+            clusters.entry(fellow.cluster).or_default().add(fellow);
+        }
+        let missing = fellows.iter().filter(|it| it.is_missing());
+        let present = fellows.len() - missing.clone().count();
+        let missing_drivers = CutSlices::of(missing.clone().filter(|it| it.share.drove));
+        let missing = CutSlices::of(missing);
+
+        // Each piece with the index of its smallest member, the largest piece first.
+        let (mut ranked, mut start) = (Vec::new(), 0);
+        for own in heard.chunk_by(|a, b| a.set == b.set) {
+            let smallest = (start..start + own.len()).min_by_key(|&at| heard[at].vehicle);
+            ranked.extend(smallest.filter(|_| own[0].set != NO_LABELS).map(|at| (own, at)));
+            start += own.len();
+        }
+        ranked.sort_unstable_by_key(|&(own, at)| (Reverse(own.len()), heard[at].vehicle));
+
+        for (rank, (own, at)) in ranked.into_iter().enumerate() {
+            let since = own.iter().map(|it| it.share.slice()).min().expect("a piece has members");
+            // Those that a busy crowd lost long before are no reason for this piece.
+            let from = since - settings.onset_slices();
+            let piece = Piece {
+                size: own.len(),
+                age: slice - since,
+                is_largest: rank == 0,
+                part: parts[part_of[at] as usize].for_next_piece(),
+                cluster: clusters.entry(heard[at].cluster).or_default().for_next_piece(),
+                fellows: present + missing.count_from(from),
+                missing: missing.count_from(from),
+                missing_drivers: missing_drivers.count_from(from),
+            };
+            self.0.insert(heard[at].key, piece);
+        }
+    }
+
+    /// Whether a cut holds back the set that has these members.
+    pub fn hold<'a>(
+        &self,
+        settings: &Settings,
+        mut members: impl Iterator<Item = &'a Candidate<'a>> + Clone,
+    ) -> bool {
+        let size = members.clone().count();
+        let moving = members.clone().map(|it| usize::from(it.moving)).sum();
+        members.any(|it| self.0.get(&it.key).is_some_and(|it| it.holds(settings, size, moving)))
+    }
 }
 
-impl<'a> Cuts<'a> {
-    pub fn new(fellows: impl Iterator<Item = Fellow<'a>>) -> Self {
-        let mut cuts = Self::default();
-        for fellow in fellows {
-            if let Some(id) = fellow.cut {
-                cuts.members.entry(id).or_default().push(fellow);
-                cuts.of_vehicles.push((fellow.vehicle, id));
-            } else {
-                cuts.fresh.insert(fellow.vehicle, fellow);
-            }
-        }
-        cuts.of_vehicles.sort_unstable();
-        cuts
+/// The slices in which some fellows were last cut, in order.
+struct CutSlices(Vec<Slice>);
+
+impl CutSlices {
+    fn of<'a>(fellows: impl Iterator<Item = &'a Fellow<'a>>) -> Self {
+        let mut slices = Vec::from_iter(fellows.map(|it| it.share.slice()));
+        slices.sort_unstable();
+        Self(slices)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.members.is_empty() && self.fresh.is_empty()
-    }
-
-    /// A vehicle as a member of a cut that is made in this slice, unless its view has no place for it.
-    pub fn fresh(&self, vehicle: &[u8]) -> Option<Fellow<'a>> {
-        self.fresh.get(vehicle).copied()
-    }
-
-    /// Whether a cut of an earlier slice holds a set back.
-    pub fn hold(&self, settings: &Settings, set: &HashSet<&[u8]>) -> bool {
-        let mut ids = Vec::new();
-        for &vehicle in set {
-            let from = self.of_vehicles.partition_point(|it| it.0 < vehicle);
-            let own = self.of_vehicles[from..].iter().take_while(|it| it.0 == vehicle);
-            ids.extend(own.map(|it| it.1));
-        }
-        ids.sort_unstable();
-        ids.dedup();
-        ids.iter().any(|id| holds(settings, id.slice, &self.members[id], set))
+    fn count_from(&self, slice: Slice) -> usize {
+        self.0.len() - self.0.partition_point(|&it| it < slice)
     }
 }
 
@@ -159,28 +275,30 @@ pub fn is_thinned(settings: &Settings, (kind, size): (Kind, u32), unheard: &[&Ca
         // Parked trackers are switched off all the time, and the gaps that they leave do not grow.
         Kind::Stationary => false,
     };
-    // A dead spot takes a few in each slice. One cut in a period will do for them all.
-    let news = unheard.iter().filter(|it| !it.was_cut_in_this_period);
-    let has_lost_a_driver = news.clone().any(|it| is_under_way(settings, it.moving));
-    let is_fading = kind == Kind::Crowd && FADING_BY_ONE_IN * news.count() >= size as usize;
     can_have_pieces
-        && (THINNED_BY_ONE_IN * unheard.len() >= size as usize || has_lost_a_driver || is_fading)
+        && (NOTABLE_ONE_IN * unheard.len() >= size as usize
+            || unheard.iter().any(|it| drove(settings, it)))
+}
+
+/// Whether the heir of a group is a group, whatever its cut says. Only a crowd that seems to have turned
+/// into a small group may be held back.
+pub fn is_exempt(settings: &Settings, was: Kind, size: usize) -> bool {
+    was != Kind::Crowd || size > settings.crowd_above as usize
 }
 
 /// What a block needs in the second round, if its sets are to be judged.
 #[derive(Default)]
 pub struct Needs {
-    /// The names of the cuts that may hold one back.
-    pub names: Vec<u64>,
-    /// Whether one of its groups may be cut in this slice.
-    pub may_be_cut: bool,
+    /// The tags of the cuts that may hold one back.
+    pub tags: Vec<u64>,
+    /// Whether a group that may be cut in this slice has quiet members, which would need their shares.
+    pub quiet_members: bool,
 }
 
 impl Needs {
     /// `members` are sorted by both labels. Unless they are `whole`, some quiet ones have nobody to stand for them.
     pub fn of(settings: &Settings, members: &[Candidate], is_whole: bool) -> Self {
         let mut needs = Self::default();
-        let mut sets = 0;
         let mut has_judged_set = false;
         for set in members.chunk_by(|a, b| a.label == b.label) {
             let size: usize = set.iter().map(|it| 1 + it.followers as usize).sum();
@@ -188,221 +306,34 @@ impl Needs {
             if set[0].label == NO_LABELS || size < settings.group_size as usize && !may_be_larger {
                 continue;
             }
-            sets += 1;
-            if size <= *settings.warning_sizes().end() || !is_surely_an_heir(set) {
+            if !surely_inherits(set).any(|was| is_exempt(settings, was, size)) {
                 has_judged_set = true;
-                needs.names.extend(set.iter().flat_map(Candidate::cut_names));
+                needs.tags.extend(set.iter().filter_map(|it| it.cut));
             }
         }
-        needs.names.sort_unstable();
-        needs.names.dedup();
+        needs.tags.sort_unstable();
+        needs.tags.dedup();
 
-        let mut unheard = Vec::from_iter(members.iter().filter(|it| it.place.is_none()));
-        unheard.sort_unstable_by_key(|it| it.old_label);
-        needs.may_be_cut = members.iter().any(|bearer| {
-            let Some((kind, size)) = bearer.old_group() else { return false };
-            let own = &unheard[unheard.partition_point(|it| it.old_label < bearer.old_label)..];
-            let own = &own[..own.partition_point(|it| it.old_label == bearer.old_label)];
-            // The only set that is left of a small group carries it on.
-            let has_piece = has_judged_set && (sets > 1 || kind == Kind::Crowd);
-            !own.is_empty() && (has_piece || !is_whole || is_thinned(settings, (kind, size), own))
-        });
+        if let Some(bearer) = members.iter().find(|it| it.followers > 0) {
+            let own = members.iter().filter(|it| it.old_label == bearer.old_label);
+            let unheard = Vec::from_iter(own.filter(|it| it.place.is_none()));
+            let group = bearer.old_group().expect("only a bearer has followers");
+            needs.quiet_members =
+                !unheard.is_empty() && (has_judged_set || is_thinned(settings, group, &unheard));
+        }
         needs
     }
 
     pub fn are_none(&self) -> bool {
-        self.names.is_empty() && !self.may_be_cut
+        self.tags.is_empty() && !self.quiet_members
     }
 }
 
-/// Whether a set has the bearer of an old group, and most of that group.
-fn is_surely_an_heir(set: &[Candidate]) -> bool {
-    set.chunk_by(|a, b| a.old_label == b.old_label).any(|overlap| {
+/// The kinds of the old groups of which a set has the bearer, and most members.
+fn surely_inherits(set: &[Candidate]) -> impl Iterator<Item = Kind> {
+    set.chunk_by(|a, b| a.old_label == b.old_label).filter_map(|overlap| {
         let size: u32 = overlap.iter().map(|it| 1 + it.followers).sum();
-        overlap.iter().filter_map(Candidate::old_group).any(|(_, old_size)| 2 * size > old_size)
+        let (kind, old_size) = overlap.iter().find_map(Candidate::old_group)?;
+        (2 * size > old_size).then_some(kind)
     })
-}
-
-/// Whether the cut that was made of these `fellows` in a slice holds a set back.
-pub fn holds(settings: &Settings, slice: Slice, fellows: &[Fellow], set: &HashSet<&[u8]>) -> bool {
-    let own = Vec::from_iter(fellows.iter().filter(|it| set.contains(it.vehicle)));
-    if 2 * own.len() <= set.len() {
-        return false;
-    }
-    // Fellows that are heard again belong to no set for a whole duration, but they do share its cluster.
-    let (company, others): (Vec<&Fellow>, Vec<&Fellow>) =
-        fellows.iter().partition(|it| it.cluster == own[0].cluster);
-    let is_still_in_the_group = if settings.warning_sizes().contains(&set.len()) {
-        let others_heard = others.iter().filter(|it| it.place.is_some()).count();
-        company.len() > settings.crowd_above as usize
-            || company.len() >= set.len() + settings.group_size as usize
-                && company.len() > others_heard
-    } else if rival(settings, fellows.iter(), set) {
-        rival(settings, company.iter().copied(), set)
-    } else {
-        // A large set is held back only so that one crowd is not reported as two.
-        return false;
-    };
-    if is_still_in_the_group && company.iter().any(|it| it.then.unheard_in.is_some()) {
-        return true;
-    }
-    let nearest = nearest_then(settings, &company, &others);
-    if !is_in_doubt(settings, slice, &own, &company, &nearest) {
-        return false;
-    }
-    let heard = nearest.iter().filter(|(_, fellow)| fellow.place.is_some());
-    let witnesses = Vec::from_iter(heard.take(WITNESSES).copied());
-    // In a cut's own slice, some that have fallen silent are still reckoned, which takes them off a bend.
-    let is_fresh = own[0].cut.is_none();
-    if !is_fresh && has_left(settings, &company, &witnesses, &others) {
-        return false;
-    }
-    if witnesses.len() == WITNESSES {
-        // Packs that leave a yard together are each other's witnesses, and never part.
-        return !drives_on(settings, &own) || travels_in_a_crowd(settings, &company, &others);
-    }
-    let is_sample = SAMPLE_OF_ONE_IN * (company.len() + witnesses.len()) >= fellows.len();
-    let was_accompanied = others.iter().any(|it| it.first_cluster == own[0].first_cluster);
-    !has_set_off(settings, &own) && (is_sample || was_accompanied)
-}
-
-/// Whether those of some fellows that are outside a set may be reported as a crowd.
-fn rival<'a>(
-    settings: &Settings,
-    fellows: impl Iterator<Item = &'a Fellow<'a>>,
-    set: &HashSet<&[u8]>,
-) -> bool {
-    let mut heard = 0;
-    fellows.filter(|it| !set.contains(it.vehicle)).any(|fellow| {
-        heard += u32::from(fellow.place.is_some());
-        fellow.heads_a_crowd || heard > settings.crowd_above
-    })
-}
-
-/// Each of the `others` that may be a former neighbour or a witness of a `company`, with its former
-/// distance from that, the nearest first.
-fn nearest_then<'a>(
-    settings: &Settings,
-    company: &[&Fellow],
-    others: &[&'a Fellow<'a>],
-) -> Vec<(f64, &'a Fellow<'a>)> {
-    // A large crowd can have many pieces. One distance rules out most of it for each.
-    let from_pivot_m = |fellow: &Fellow| company[0].then.place.distance_m(fellow.then.place);
-    let heard = others.iter().filter(|it| it.place.is_some());
-    let mut heard_m = Vec::from_iter(heard.map(|it| from_pivot_m(it)));
-    let mut reach_m = f64::INFINITY;
-    if heard_m.len() >= WITNESSES {
-        let (_, last_witness_m, _) = heard_m.select_nth_unstable_by(WITNESSES - 1, f64::total_cmp);
-        let extent_m = company.iter().map(|it| from_pivot_m(it)).fold(0.0, f64::max);
-        // Distances are those of a flat map, so the triangle inequality needs some room.
-        reach_m = 1.5 * (*last_witness_m + extent_m + settings.radius_m);
-    }
-    let places = Places::new(company.iter().map(|it| it.then.place));
-    let mut nearest = Vec::new();
-    for &other in others.iter().filter(|it| from_pivot_m(it) <= reach_m) {
-        nearest.push((places.distance_m(other.then.place), other));
-    }
-    nearest.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.vehicle.cmp(b.1.vehicle)));
-    nearest
-}
-
-/// Whether the silence of its former neighbours can explain why a set is alone, in the cut of a slice.
-fn is_in_doubt(
-    settings: &Settings,
-    slice: Slice,
-    own: &[&Fellow],
-    company: &[&Fellow],
-    nearest: &[(f64, &Fellow)],
-) -> bool {
-    let Some(&(least_m, _)) = nearest.first() else { return false };
-    let neighbours = &nearest[..nearest.partition_point(|it| it.0 <= least_m + settings.radius_m)];
-    // One that is back, and right beside them, counts too. Its mean is at first reckoned backwards, and on
-    // a bend that links it to none of them.
-    let places = Places::new(company.iter().filter_map(|it| it.place));
-    let is_unheard = |fellow: &&Fellow| match fellow.place {
-        Some(place) => {
-            fellow.then.unheard_in.is_some() && places.distance_m(place) <= settings.radius_m
-        }
-        None => true,
-    };
-    let unheard = neighbours.iter().map(|it| it.1).filter(is_unheard);
-    if unheard.clone().count() == neighbours.len() {
-        return true;
-    }
-    // In any jam, trips end one by one, until a good part of an old cut is unheard. So only those that were
-    // driving, or fell silent with the cut, are missing, unless the set has itself just come through the
-    // same dead spot.
-    let is_back = 2 * own.iter().filter(|it| it.then.unheard_in.is_some()).count() > own.len();
-    let onset_end = Some(slice + settings.onset_slices());
-    let drove = |fellow: &Fellow| fellow.then.gait == Gait::Drove;
-    let is_missing = |it: &&Fellow| is_back || drove(it) || it.then.unheard_in <= onset_end;
-    let missing = unheard.filter(is_missing).count();
-    DOUBTED_BY_ONE_IN * missing >= neighbours.len()
-}
-
-/// How far from a company a fellow may be and still stay, if it was so far then.
-fn staying_limit_m(settings: &Settings, then_m: f64) -> f64 {
-    then_m + then_m.min(STRETCH_RADII_MAX * settings.radius_m) + AWAY_RADII * settings.radius_m
-}
-
-/// Whether a company's witnesses are seen elsewhere.
-fn has_left(
-    settings: &Settings,
-    company: &[&Fellow],
-    witnesses: &[(f64, &Fellow)],
-    others: &[&Fellow],
-) -> bool {
-    let radius_m = settings.radius_m;
-    let places = Places::new(company.iter().filter_map(|it| it.place));
-    let is_within = |fellow: &Fellow, limit_m: f64| {
-        fellow.place.is_some_and(|place| places.distance_m(place) <= limit_m)
-    };
-    let mut staying = Vec::new();
-    for &(then_m, witness) in witnesses {
-        if is_within(witness, staying_limit_m(settings, then_m)) {
-            staying.push(witness.vehicle);
-        }
-    }
-    let away = witnesses.len() - staying.len();
-    if away <= staying.len() {
-        return false;
-    }
-    if staying.is_empty() {
-        return true;
-    }
-    // Where lanes move at different speeds, other fellows take the place of those that are away.
-    let is_around =
-        |it: &&&Fellow| staying.contains(&it.vehicle) || is_within(it, AROUND_RADII * radius_m);
-    others.iter().filter(is_around).take(away).count() < away
-}
-
-/// Whether most of a set stood when its group was cut, and are now under way.
-fn has_set_off(settings: &Settings, own: &[&Fellow]) -> bool {
-    let stood = |fellow: &Fellow| fellow.then.gait == Gait::Stood;
-    let count = own.iter().filter(|it| stood(it) && is_under_way(settings, it.moving)).count();
-    2 * count > own.len()
-}
-
-/// Whether most of a set stood when its group was cut, and have now driven for most of a duration. By then
-/// a jam that has only moved up stands again.
-fn drives_on(settings: &Settings, own: &[&Fellow]) -> bool {
-    let least = settings.duration_slices() - usize::from(quiet::moving_max(settings));
-    let stood = |fellow: &Fellow| fellow.then.gait == Gait::Stood;
-    let count = own.iter().filter(|it| stood(it) && usize::from(it.moving) >= least).count();
-    2 * count > own.len()
-}
-
-/// Whether a company and all the `others` that stay with it are enough for a crowd.
-fn travels_in_a_crowd(settings: &Settings, company: &[&Fellow], others: &[&Fellow]) -> bool {
-    let Some(room) = (settings.crowd_above as usize).checked_sub(company.len()) else {
-        return true;
-    };
-    let then = Places::new(company.iter().map(|it| it.then.place));
-    let now = Places::new(company.iter().filter_map(|it| it.place));
-    let stays = |fellow: &&&Fellow| {
-        fellow.place.is_some_and(|place| {
-            now.distance_m(place) <= staying_limit_m(settings, then.distance_m(fellow.then.place))
-        })
-    };
-    others.iter().filter(stays).nth(room).is_some()
 }

@@ -10,7 +10,7 @@
 //! Those go to one reducer (see [`Wanted`]), which decides them together.
 //!
 //! Blocks are told apart by a 64-bit digest, under a key that senders do not know. Each attempt at a
-//! slice has its own, so one that meets a [`Collision`] is just made again.
+//! slice has its own, so one that meets a [collision](Failure::Collision) is just made again.
 //!
 //! Most candidates are parked in a group that carries on. Shards may leave out such *quiet* ones. A
 //! reducer then defers the few blocks that it cannot decide without them, and asks for a second round.
@@ -19,7 +19,6 @@ mod block;
 mod confirm;
 mod cut;
 mod forming;
-mod places;
 mod quiet;
 mod sieve;
 mod wanted;
@@ -28,18 +27,19 @@ mod wire;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use convoy_core::{Event, GroupEvent, Kind, Settings, ShardMap, Slice, Vehicle, Warning};
+use convoy_core::{Event, GroupEvent, Kind, Point, Settings, ShardMap, Slice, Vehicle, Warning};
+use foldhash::HashSet;
 
 pub(crate) use confirm::is_under_way;
-pub(crate) use cut::{CutId, Fellow, Gait, Share};
-use cut::{Cuts, Needs};
+pub(crate) use cut::{Fellow, OldShare, Share, tag as cut_tag};
+use cut::{Needs, Pieces};
 pub(crate) use forming::{Prospect, Runner};
 pub(crate) use quiet::moving_max as quiet_moving_max;
 use sieve::Sieve;
 pub use wanted::Wanted;
 pub(crate) use wire::{
     Banner, Candidate, Course, Labels, Linger, NO_LABELS, Nominations, Notice, Order, Preamble,
-    SAME_LABELS, read_all,
+    SAME_LABELS, across_blocks, read_all,
 };
 
 /// Beyond so many messages a round, a second round costs more than it saves.
@@ -59,10 +59,15 @@ impl Scope {
     }
 }
 
-/// Two blocks have one digest, so that their groups do not add up.
+/// Why a reducer has no answer.
 #[derive(Debug, thiserror::Error)]
-#[error("two sets of vehicles have the same digest")]
-pub struct Collision;
+pub enum Failure {
+    /// Two blocks have one digest, so that their groups do not add up.
+    #[error("two sets of vehicles have the same digest")]
+    Collision,
+    #[error("the attempt was given up")]
+    GivenUp,
+}
 
 /// The reducer for a digest or a tag.
 #[inline]
@@ -90,6 +95,9 @@ fn kind(settings: &Settings, size: usize, moving: usize) -> Kind {
 /// Says whether a new set, given in order, starts without being confirmed or held back.
 pub type Trust = Arc<dyn Fn(&[Vehicle]) -> bool + Send + Sync>;
 
+/// The size and place of a group that has started or changed.
+pub type Published = (u32, Point);
+
 /// One reducer's work on one slice.
 pub struct Reducer {
     settings: Settings,
@@ -105,6 +113,8 @@ pub struct Reducer {
     trust: Option<Trust>,
     /// Whether a group that loses members to silence is cut.
     makes_cuts: bool,
+    /// What [`Self::as_published`] was given.
+    published: Option<HashSet<Published>>,
 }
 
 impl Reducer {
@@ -125,6 +135,7 @@ impl Reducer {
             is_waiting: false,
             trust: None,
             makes_cuts: true,
+            published: None,
         }
     }
 
@@ -132,21 +143,40 @@ impl Reducer {
         Self { trust, ..self }
     }
 
-    /// For a slice from before cluster version 5, which may have been published already.
+    /// For a slice from before cluster version 6, which may have been published already.
     pub fn without_cuts(self) -> Self {
         Self { makes_cuts: false, ..self }
+    }
+
+    /// For a slice that was published under cluster version 5, whose rule for cuts is gone. The sets that
+    /// it held back are those that the events leave out. Any other answer would restart all groups.
+    pub fn as_published(self, groups: Vec<Published>) -> Self {
+        Self { published: Some(groups.into_iter().collect()), ..self.without_cuts() }
     }
 
     /// Takes one nomination from each shard. Returns the events of the blocks that it could decide,
     /// in ID order, then any warnings, and a request for [`Wanted`]. Unless that is empty, it must be called once more,
     /// with what the shards recall.
-    pub fn reduce(&mut self, nominations: &[Bytes]) -> Result<(Vec<Event>, Vec<u8>), Collision> {
+    pub fn reduce(&mut self, nominations: &[Bytes]) -> Result<(Vec<Event>, Vec<u8>), Failure> {
+        self.reduce_until(nominations, || false)
+    }
+
+    /// The same, but it stops at the next block once nobody waits for the answer.
+    pub fn reduce_until(
+        &mut self,
+        nominations: &[Bytes],
+        is_given_up: impl Fn() -> bool,
+    ) -> Result<(Vec<Event>, Vec<u8>), Failure> {
         let (preamble, inputs) = wire::open(nominations.iter());
         let scope = preamble.scope();
+        let fellows = nominations.iter().flat_map(|it| wire::fellows(it)).collect();
+        let pieces = Pieces::new(&self.settings, self.slice, fellows);
         let (mut candidates, blocks) = Sieve::new(&inputs).gather_eventful(&self.settings, scope);
         let (mut entangled, mut request) = (Vec::new(), Vec::new());
-        let cuts = Cuts::new(nominations.iter().flat_map(|it| wire::fellows(it)));
         for block in blocks {
+            if is_given_up() {
+                return Err(Failure::GivenUp);
+            }
             let members = &mut candidates[block];
             let lingers = members.iter().any(|member| member.lingers);
             if self.is_waiting && lingers {
@@ -160,13 +190,13 @@ impl Reducer {
                     scope == Scope::All || !lingers && quiet::account_for(&self.settings, members);
                 let needs = Needs::of(&self.settings, members, is_whole);
                 if lingers || lacks_traces || !is_whole || !needs.are_none() {
-                    wanted::request(members, lacks_traces, &needs, &mut request);
+                    wanted::request(members, lacks_traces, &needs.tags, &mut request);
                     continue;
                 }
             }
-            block::decide(members, &cuts, self)?;
+            block::decide(members, &pieces, self)?;
         }
-        block::decide_together(&mut entangled, &cuts, self)?;
+        block::decide_together(&mut entangled, &pieces, self)?;
         if self.is_waiting {
             forming::warn(nominations.iter().flat_map(|it| wire::prospects(it)).collect(), self);
         } else {

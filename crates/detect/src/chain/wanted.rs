@@ -6,30 +6,27 @@
 
 use foldhash::{HashMap, HashMapExt};
 
-use super::cut::Needs;
 use super::{Candidate, reducer_of};
 use crate::cells::sets::Sets;
 
-/// The digest of a block, and the tag of a group or the name of a cut that it is tied to, or else the digest
+/// The digest of a block, and the tag of a group or of a cut that it is tied to, or else the digest
 /// again. A block of which more is wanted than its candidates is also tied to its digest, with some bits flipped.
 type Tie = [[u8; 8]; 2];
 
 /// A request for no block, from a reducer that may still be sent a group that lingers.
 pub const NO_BLOCK: [u8; size_of::<Tie>()] = [u8::MAX; size_of::<Tie>()];
 
-/// The bits that ask for a block's traces, and for its members as the fellows of a new cut.
+/// The bits that ask for a block's traces.
 const FOR_TRACES: u64 = u64::MAX;
-const FOR_FELLOWS: u64 = u64::MAX >> 1;
 
 /// Adds a block's ties to a reducer's request.
-pub fn request(members: &[Candidate], with_traces: bool, cuts: &Needs, out: &mut Vec<u8>) {
+pub fn request(members: &[Candidate], with_traces: bool, cuts: &[u64], out: &mut Vec<u8>) {
     let digest = members[0].digest;
     let mut tags = Vec::from_iter(members.iter().filter(|it| it.lingers).map(|it| it.old_label));
     tags.sort_unstable();
     tags.dedup();
-    tags.extend(&cuts.names);
+    tags.extend(cuts);
     tags.extend(with_traces.then_some(digest ^ FOR_TRACES));
-    tags.extend(cuts.may_be_cut.then_some(digest ^ FOR_FELLOWS));
     tags.extend(tags.is_empty().then_some(digest));
     out.extend(tags.into_iter().flat_map(|tag| [digest, tag]).flat_map(u64::to_le_bytes));
 }
@@ -88,10 +85,6 @@ impl Wanted {
         self.has(digest ^ FOR_TRACES)
     }
 
-    pub(crate) fn has_fellows(&self, digest: u64) -> bool {
-        self.has(digest ^ FOR_FELLOWS)
-    }
-
     /// Where a candidate goes, with all that it is tied to.
     #[inline]
     pub(crate) fn reducer(&self, candidate: &Candidate, reducers: usize) -> usize {
@@ -99,7 +92,7 @@ impl Wanted {
         self.reducer_of(name, reducers)
     }
 
-    /// Where a digest, a tag or the name of a cut goes.
+    /// Where a digest or a tag goes.
     #[inline]
     pub(crate) fn reducer_of(&self, name: u64, reducers: usize) -> usize {
         reducer_of(self.roots.get(&name).copied().unwrap_or(name), reducers)

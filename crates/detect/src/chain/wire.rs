@@ -4,14 +4,15 @@
 //! its prospects in postcard in the second; its fellows in postcard; and the lengths of those two (4 bytes each).
 //! A candidate is a [`Head`], its vehicle's ID, and its cluster (4 bytes) if it lingers.
 //! A banner follows its bearer, as a [`BannerHead`] and the vehicle in the group's ID, unless that is
-//! the bearer. Then come a [`Trace`], as its length (1 byte) and postcard, and the names of its cuts, as their
-//! count (2 bytes) and 8 bytes each. Numbers are little-endian.
+//! the bearer. Then come a [`Trace`], as its length (1 byte) and postcard, and the tag of its cut
+//! (8 bytes). Numbers are little-endian.
 
 use bytes::{Buf, Bytes};
 use convoy_core::{GroupId, Kind, Point, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::{CutId, Fellow, Prospect, Runner, Scope, Share, reducer_of};
+use super::{Fellow, OldShare, Prospect, Runner, Scope, Share, reducer_of};
 use crate::cells::{Label, NO_LABEL};
 use crate::track::Trace;
 
@@ -30,9 +31,16 @@ const HAS_PLACE: u8 = 2;
 const LINGERS: u8 = 4;
 const HAS_JUMPED: u8 = 8;
 const HAS_TRACE: u8 = 16;
-const HAS_CUTS: u8 = 32;
-const WAS_CUT_IN_THIS_PERIOD: u8 = 64;
+const HAS_CUT: u8 = 32;
 const KINDS: [Kind; 3] = [Kind::Convoy, Kind::Stationary, Kind::Crowd];
+
+/// Labels that also tell their block from others.
+pub fn across_blocks(labels: Labels, digest: u64) -> Labels {
+    match labels {
+        NO_LABELS => NO_LABELS,
+        _ => xxh3_64([labels, digest].map(u64::to_le_bytes).as_flattened()),
+    }
+}
 
 /// What is known of a group besides its members. Only its smallest member carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,8 +102,6 @@ pub struct Candidate<'a> {
     pub cluster: Label,
     /// Whether any of its segments in the slices `n-D+1` to `n` had a jump.
     pub has_jumped: bool,
-    /// Whether it is in a cut of this [period](convoy_core::Settings::cut_period). Only the unheard say so.
-    pub was_cut_in_this_period: bool,
     /// In how many of the slices `n-D+1` to `n` it was moving.
     pub moving: u8,
     /// How many quiet vehicles it stands for. Only a reducer sets this.
@@ -109,8 +115,8 @@ pub struct Candidate<'a> {
     pub sent_banner: &'a [u8],
     /// Likewise its trace.
     pub sent_trace: &'a [u8],
-    /// The names of the cuts that it is in. They are sent only in the first round.
-    pub sent_cuts: &'a [[u8; 8]],
+    /// The tag of the cut that it is in. It is sent only in the first round.
+    pub cut: Option<u64>,
 }
 
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
@@ -165,10 +171,6 @@ impl Candidate<'_> {
 
     pub fn trace(&self) -> Option<Trace> {
         read_all(self.sent_trace).next()
-    }
-
-    pub fn cut_names(&self) -> impl Iterator<Item = u64> {
-        self.sent_cuts.iter().copied().map(u64::from_le_bytes)
     }
 
     pub fn banner(&self) -> Option<Banner> {
@@ -246,8 +248,7 @@ impl Nominations {
                 | (LINGERS * u8::from(candidate.lingers))
                 | (HAS_JUMPED * u8::from(candidate.has_jumped))
                 | (HAS_TRACE * u8::from(!candidate.sent_trace.is_empty()))
-                | (WAS_CUT_IN_THIS_PERIOD * u8::from(candidate.was_cut_in_this_period))
-                | (HAS_CUTS * u8::from(!candidate.sent_cuts.is_empty())),
+                | (HAS_CUT * u8::from(candidate.cut.is_some())),
             vehicle_bytes: candidate.vehicle.len() as u8,
         };
         let out = &mut self.candidates[reducer];
@@ -274,10 +275,8 @@ impl Nominations {
             out.push(candidate.sent_trace.len().try_into().expect("a trace is short"));
             out.extend_from_slice(candidate.sent_trace);
         }
-        if !candidate.sent_cuts.is_empty() {
-            let count = u16::try_from(candidate.sent_cuts.len()).expect("one cut a slice at most");
-            out.extend_from_slice(&count.to_le_bytes());
-            out.extend_from_slice(candidate.sent_cuts.as_flattened());
+        if let Some(tag) = candidate.cut {
+            out.extend_from_slice(&tag.to_le_bytes());
         }
     }
 
@@ -383,8 +382,7 @@ pub fn take_candidate<'a>(rest: &mut &'a [u8]) -> Option<Candidate<'a>> {
     let sent_banner = rest.split_off(..banner_bytes).expect("a nomination is whole");
     let trace_bytes = if head.flags & HAS_TRACE > 0 { rest.get_u8().into() } else { 0 };
     let sent_trace = rest.split_off(..trace_bytes).expect("a nomination is whole");
-    let cuts = if head.flags & HAS_CUTS > 0 { usize::from(rest.get_u16_le()) } else { 0 };
-    let sent_cuts = rest.split_off(..8 * cuts).expect("a nomination is whole").as_chunks().0;
+    let cut = (head.flags & HAS_CUT > 0).then(|| rest.get_u64_le());
     Some(Candidate {
         digest: u64::from_le(head.digest),
         label: u64::from_le(head.label),
@@ -392,7 +390,6 @@ pub fn take_candidate<'a>(rest: &mut &'a [u8]) -> Option<Candidate<'a>> {
         lingers: head.flags & LINGERS > 0,
         cluster,
         has_jumped: head.flags & HAS_JUMPED > 0,
-        was_cut_in_this_period: head.flags & WAS_CUT_IN_THIS_PERIOD > 0,
         moving: head.moving,
         followers: 0,
         place: (head.flags & HAS_PLACE > 0).then_some(Point {
@@ -403,7 +400,7 @@ pub fn take_candidate<'a>(rest: &mut &'a [u8]) -> Option<Candidate<'a>> {
         key: u32::from_le(head.key),
         sent_banner,
         sent_trace,
-        sent_cuts,
+        cut,
     })
 }
 
@@ -417,10 +414,12 @@ pub enum Notice {
     Forming,
     /// Its segment had a jump.
     Jump,
-    /// Its group is cut.
-    Cut(CutId, Share),
-    /// It has no segment, for the first time since one of its cuts.
+    /// What cluster version 5 logged for [`Self::Cut`].
+    OldCut(OldShare),
+    /// It has no segment, for the first time since its cut.
     Unheard,
+    /// Its group is cut.
+    Cut(Share),
 }
 
 /// One item of a reducer's answer to a shard. It follows the key of the vehicle that it is for.

@@ -1,91 +1,107 @@
-//! A shard's side of cuts: each vehicle's shares in them, and sending it as a fellow.
+//! A shard's side of cuts: each vehicle's share in one, and sending it as a fellow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
-use convoy_core::{Kind, Segment, Slice};
+use convoy_core::Slice;
 use serde::{Deserialize, Serialize};
 
 use super::fleet::Slot;
-use super::history::Past;
 use super::nominate::Reserve;
 use super::{Segments, Shard};
-use crate::chain::{CutId, Fellow, Gait, Nominations, Share, Wanted};
-use crate::track::place_before_cut;
+use crate::chain::{Fellow, Nominations, OldShare, Share, Wanted, across_blocks};
 
-/// One vehicle's shares, oldest first.
-pub type Shares = Vec<(CutId, Share)>;
-
-/// The vehicles that are in a cut.
+/// The vehicles that are in a cut, in order. An outage can put a whole fleet here, at 24 bytes a vehicle.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Cuts(BTreeMap<Slot, Shares>);
+pub struct Cuts(Vec<(Slot, Share)>);
+
+/// As cluster version 5 stored them.
+pub type OldCuts = BTreeMap<Slot, Vec<OldShare>>;
+
+/// What is kept of a vehicle's old shares. The rule that read them is gone, but log entries name the slot
+/// that they have kept.
+pub fn converted(shares: &[OldShare]) -> Option<Share> {
+    shares.iter().map(|it| it.last).max().map(Share::void)
+}
+
+impl From<OldCuts> for Cuts {
+    fn from(old: OldCuts) -> Self {
+        Self(old.iter().filter_map(|(&slot, shares)| Some((slot, converted(shares)?))).collect())
+    }
+}
 
 impl Cuts {
-    pub fn add(&mut self, slot: Slot, id: CutId, share: Share) {
-        let shares = self.0.entry(slot).or_default();
-        // Nearly all vehicles have few, and an outage gives some to much of the fleet.
-        shares.reserve_exact(1);
-        shares.push((id, share));
+    fn position(&self, slot: Slot) -> Option<usize> {
+        self.0.binary_search_by_key(&slot, |it| it.0).ok()
     }
 
-    pub fn set(&mut self, slot: Slot, shares: Shares) {
-        self.0.insert(slot, shares);
+    pub fn get(&self, slot: Slot) -> Option<Share> {
+        self.position(slot).map(|at| self.0[at].1)
     }
 
-    pub fn note_unheard(&mut self, slot: Slot, slice: Slice) {
-        for (_, share) in self.0.get_mut(&slot).into_iter().flatten() {
-            share.unheard_in.get_or_insert(slice);
+    pub fn iter(&self) -> impl Iterator<Item = (&Slot, &Share)> {
+        self.0.iter().map(|(slot, share)| (slot, share))
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = &Slot> {
+        self.0.iter().map(|it| &it.0)
+    }
+
+    /// Gives some vehicles one share each, in place of any that they had.
+    pub fn renew(&mut self, mut shares: Vec<(Slot, Share)>) {
+        if shares.is_empty() {
+            return;
+        }
+        shares.extend_from_slice(&self.0);
+        // The sort is stable, so the new share comes first and stays.
+        shares.sort_by_key(|it| it.0);
+        shares.dedup_by_key(|it| it.0);
+        shares.shrink_to_fit();
+        self.0 = shares;
+    }
+
+    /// A vehicle's share, once it has got one more from a log entry of cluster version 5.
+    pub fn with_old(&self, slot: Slot, old: OldShare) -> Share {
+        Share::void(self.get(slot).map_or(old.last, |it| old.last.max(it.last)))
+    }
+
+    pub fn note_unheard(&mut self, slot: Slot) {
+        if let Some(at) = self.position(slot) {
+            self.0[at].1.was_unheard = true;
         }
     }
 
     /// Takes in a slice in which no vehicle has a segment.
-    pub fn note_all_unheard(&mut self, slice: Slice) {
-        for (_, share) in self.0.values_mut().flatten() {
-            share.unheard_in.get_or_insert(slice);
+    pub fn note_all_unheard(&mut self) {
+        self.0.iter_mut().for_each(|(_, share)| share.was_unheard = true);
+    }
+
+    /// Gives the cuts that have some tags other ones.
+    pub fn retag(&mut self, tags: &HashMap<u64, u64>) {
+        for (_, share) in &mut self.0 {
+            share.tag = tags.get(&{ share.tag }).copied().unwrap_or(share.tag);
         }
     }
 
-    pub fn by_slot(&self) -> &BTreeMap<Slot, Shares> {
-        &self.0
-    }
-
-    /// Keeps each cut for one slice more than it counts. Its members are never quiet, so a reducer then
-    /// hears of the sets that it no longer holds back.
+    /// Keeps each share for one slice more than it counts. Its vehicle is never quiet, so a reducer then
+    /// hears of the sets that are no longer held back.
     pub fn expire(&mut self, next: Slice) {
-        self.0.retain(|_, shares| {
-            shares.retain(|(id, _)| id.last + 1 >= next);
-            !shares.is_empty()
-        });
+        self.0.retain(|(_, share)| share.last + 1 >= next);
+        self.0.shrink_to_fit();
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let shares: usize = self.0.values().map(super::allocated).sum();
-        shares + self.0.len() * size_of::<(Slot, Shares)>() * 3 / 2
+        super::allocated(&self.0)
     }
 }
 
 impl Shard {
-    /// Those of a vehicle's shares that count in slice `next`.
-    pub(super) fn counting<'a>(
-        &'a self,
-        shares: &'a Shares,
-    ) -> impl Iterator<Item = &'a (CutId, Share)> {
-        shares.iter().filter(|(id, _)| id.last >= self.next)
-    }
-
     pub(super) fn is_in_a_cut(&self, slot: Slot) -> bool {
-        self.cuts.0.get(&slot).is_some_and(|shares| self.counting(shares).next().is_some())
+        self.cuts.get(slot).is_some_and(|share| share.counts_in(self.next))
     }
 
-    pub(super) fn was_cut_in_this_period(&self, slot: Slot) -> bool {
-        let period = self.settings().cut_period(self.next);
-        let is_recent = |(id, _): &(CutId, Share)| self.settings().cut_period(id.slice) == period;
-        self.cuts.0.get(&slot).is_some_and(|shares| self.counting(shares).any(is_recent))
-    }
-
-    /// The vehicles that have no segment, for the first time since one of their cuts.
+    /// The vehicles that have no segment, for the first time since their cut.
     pub(super) fn newly_unheard(&self, segments: &Segments) -> Vec<Slot> {
-        let was_heard = |shares: &Shares| shares.iter().any(|(_, it)| it.unheard_in.is_none());
-        let members = self.cuts.0.iter().filter(|(_, shares)| was_heard(shares));
+        let members = self.cuts.iter().filter(|(_, share)| !share.was_unheard);
         let slots = Vec::from_iter(members.map(|(&slot, _)| slot as usize));
         let mut unheard = Vec::new();
         self.visit(segments, &slots, |slot, segment, _| {
@@ -104,57 +120,24 @@ impl Shard {
         wanted: &Wanted,
         out: &mut Nominations,
     ) {
-        let is_wanted = |(id, _): &&(CutId, Share)| wanted.has(id.name());
         let members =
-            self.cuts.0.iter().filter(|(_, shares)| shares.iter().any(|it| is_wanted(&it)));
-        let slots = Vec::from_iter(members.map(|(&slot, _)| slot as usize));
-        self.visit(segments, &slots, |slot, segment, _| {
-            for &(id, share) in self.counting(&self.cuts.0[&(slot as Slot)]).filter(is_wanted) {
-                let fellow = self.fellow(reserve, reserve.past_of(slot), segment, Some(id), share);
-                out.add_fellow(wanted.reducer_of(id.name(), out.reducers()), &fellow);
-            }
+            self.cuts.iter().filter(|(_, it)| it.counts_in(self.next) && wanted.has(it.tag));
+        let (slots, shares): (Vec<usize>, Vec<&Share>) =
+            members.map(|(&slot, share)| (slot as usize, share)).unzip();
+        let mut shares = shares.into_iter();
+        self.visit(segments, &slots, |slot, segment, vehicle| {
+            let mut share = *shares.next().expect("each slot is visited once");
+            share.was_unheard |= segment.is_none();
+            let past = reserve.past_of(slot);
+            let fellow = Fellow {
+                share,
+                vehicle,
+                key: self.key_of(past.slot),
+                place: segment.map(|it| it.ends[1]),
+                set: across_blocks(reserve.label_of(past), past.digest),
+                cluster: reserve.marks[slot].label(),
+            };
+            out.add_fellow(wanted.reducer_of(share.tag, out.reducers()), &fellow);
         });
-    }
-
-    /// A vehicle as a member of a cut that may be made in this slice.
-    #[cold]
-    pub(super) fn fresh_fellow(
-        &self,
-        reserve: &Reserve,
-        past: &Past,
-        segment: Option<&Segment>,
-    ) -> Option<Fellow<'_>> {
-        let view = self.fleet.fixes(past.slot, &self.rule).cleaned_view(&self.earlier_window());
-        let share = Share {
-            place: place_before_cut(self.settings(), self.next, &view)?,
-            gait: Gait::of(self.settings(), past.moving),
-            unheard_in: None,
-        };
-        Some(self.fellow(reserve, past, segment, None, share))
-    }
-
-    fn fellow(
-        &self,
-        reserve: &Reserve,
-        past: &Past,
-        segment: Option<&Segment>,
-        cut: Option<CutId>,
-        mut then: Share,
-    ) -> Fellow<'_> {
-        let slot = past.slot as usize;
-        if segment.is_none() {
-            then.unheard_in.get_or_insert(self.next);
-        }
-        Fellow {
-            cut,
-            vehicle: self.fleet.records[slot].vehicle.as_bytes(),
-            key: self.key_of(past.slot),
-            then,
-            place: segment.map(|it| it.ends[1]),
-            moving: past.moving,
-            first_cluster: past.anchor.label(),
-            cluster: reserve.marks[slot].label(),
-            heads_a_crowd: self.banners.get(&past.slot).is_some_and(|it| it.kind == Kind::Crowd),
-        }
     }
 }

@@ -18,10 +18,10 @@ use convoy_core::{
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Shard;
-use super::cuts::Shares;
+use super::cuts::converted;
 use super::fleet::{Fleet, Slot};
 use super::history::{History, Table};
-use crate::chain::{Banner, Linger};
+use crate::chain::{Banner, Linger, OldShare, Share};
 
 const PLAIN: &str = "a vector takes any length";
 const WHOLE: &str = "a parcel is whole";
@@ -113,10 +113,13 @@ pub struct Parcel {
     profiles: Bytes,
     tracks: Tracks,
     #[serde(deserialize_with = "empty_if_absent")]
-    cuts: Vec<(Vehicle, Shares)>,
+    old_cuts: Vec<(Vehicle, Vec<OldShare>)>,
+    #[serde(deserialize_with = "empty_if_absent")]
+    cuts: Vec<(Vehicle, Share)>,
 }
 
-/// A parcel is the last thing in its log entry, and those of releases up to 0.6.1 end with their tracks.
+/// A parcel is the last thing in its log entry. Those of releases up to 0.6.1 end with their tracks, and
+/// those of cluster version 5 with the old cuts.
 fn empty_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     from: D,
 ) -> Result<T, D::Error> {
@@ -127,7 +130,7 @@ fn empty_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
 struct Packer {
     profiles: Vec<u8>,
     tracks: Vec<u8>,
-    cuts: Vec<(Vehicle, Shares)>,
+    cuts: Vec<(Vehicle, Share)>,
 }
 
 impl Shard {
@@ -198,8 +201,8 @@ impl Shard {
             track.extend(steps(self.fleet.fixes(slot, &self.rule).seen_since(self.floor_ms)));
             postcard::to_io(&self.profile(slot, vehicle, &table), &mut to.profiles).expect(PLAIN);
             postcard::to_io(&(vehicle, &track), &mut to.tracks).expect(PLAIN);
-            if let Some(shares) = self.cuts.by_slot().get(&slot) {
-                to.cuts.push((self.fleet.records[slot as usize].vehicle.clone(), shares.clone()));
+            if let Some(share) = self.cuts.get(slot) {
+                to.cuts.push((self.fleet.records[slot as usize].vehicle.clone(), share));
             }
         }
         ranges.iter().for_each(|range| self.holding.ranges.remove(*range));
@@ -218,6 +221,7 @@ impl Shard {
             arrivals: self.arrivals.clone(),
             profiles: packed.profiles.into(),
             tracks: Tracks { latest_ms, bytes: packed.tracks.into() },
+            old_cuts: Vec::new(),
             cuts: packed.cuts,
         };
         ranges.iter().zip(packers).map(parcel).collect()
@@ -240,7 +244,9 @@ impl Shard {
             let own_ms = self.arrivals.entry(slice).or_insert(latest_ms);
             *own_ms = latest_ms.max(*own_ms);
         }
-        self.take_in(&parcel.profiles, &parcel.tracks.bytes, parcel.cuts);
+        let mut cuts = parcel.cuts;
+        cuts.extend(parcel.old_cuts.into_iter().filter_map(|it| Some((it.0, converted(&it.1)?))));
+        self.take_in(&parcel.profiles, &parcel.tracks.bytes, cuts);
         // A copy lets the rest of the parcel go.
         let bytes = Bytes::copy_from_slice(&parcel.tracks.bytes);
         self.holding.adopted.push(Tracks { bytes, ..parcel.tracks });
@@ -269,7 +275,7 @@ impl Shard {
         std::mem::take(&mut self.fleet)
     }
 
-    fn take_in(&mut self, profiles: &[u8], tracks: &[u8], cuts: Vec<(Vehicle, Shares)>) {
+    fn take_in(&mut self, profiles: &[u8], tracks: &[u8], cuts: Vec<(Vehicle, Share)>) {
         let mut table = self.history.table();
         for Profile { vehicle, marks, banner, linger, forming, jumped } in items(profiles) {
             let slot = self.fleet.add(vehicle);
@@ -279,9 +285,8 @@ impl Shard {
             self.forming.extend(forming.map(|it| (slot, it)));
             self.jumped.extend(jumped.map(|it| (slot, it)));
         }
-        for (vehicle, shares) in cuts {
-            self.cuts.set(self.fleet.find(vehicle.as_bytes()).expect("it has a profile"), shares);
-        }
+        let slot_of = |it: Vehicle| self.fleet.find(it.as_bytes()).expect("it has a profile");
+        self.cuts.renew(cuts.into_iter().map(|(it, share)| (slot_of(it), share)).collect());
         let history = table.into_history(self.settings(), self.slots());
         self.history = Arc::new(history);
         self.fit_slots();

@@ -128,16 +128,19 @@ impl Shard {
             };
         }
         self.lingering.retain(|_, linger| linger.since < slice);
+        let mut shares = Vec::new();
         for (slot, notice) in notices {
             match notice {
                 Notice::Linger(linger) => _ = self.lingering.insert(slot, linger),
                 Notice::Release => _ = self.lingering.remove(&slot),
                 Notice::Forming => _ = self.forming.insert(slot, slice),
                 Notice::Jump => _ = self.jumped.insert(slot, slice),
-                Notice::Cut(id, share) => self.cuts.add(slot, id, share),
-                Notice::Unheard => self.cuts.note_unheard(slot, slice),
+                Notice::OldCut(old) => shares.push((slot, self.cuts.with_old(slot, old))),
+                Notice::Unheard => self.cuts.note_unheard(slot),
+                Notice::Cut(share) => shares.push((slot, share)),
             }
         }
+        self.cuts.renew(shares);
         self.move_banners(&places);
         let judgements = Judgements { first, second };
         self.shrink(&judgements);
@@ -159,8 +162,13 @@ impl Shard {
         }
     }
 
-    /// Gives each group whose smallest member is a key of `ids` that ID.
-    pub(crate) fn rename_groups(&mut self, ids: &HashMap<&Vehicle, &GroupId>) {
+    /// Gives each group whose smallest member is a key of `ids` that ID, and its cut the tag that goes with it.
+    pub(crate) fn rename_groups(
+        &mut self,
+        ids: &HashMap<&Vehicle, &GroupId>,
+        tags: &HashMap<u64, u64>,
+    ) {
+        self.cuts.retag(tags);
         for (&slot, banner) in &mut self.banners {
             if let Some(&id) = ids.get(&self.fleet.records[slot as usize].vehicle) {
                 banner.id = id.clone();

@@ -9,7 +9,7 @@ use convoy_core::{Millis, Settings, Slice};
 use serde::{Deserialize, Serialize};
 
 use super::change::{Legacy, rule};
-use super::cuts::Cuts;
+use super::cuts::{Cuts, OldCuts};
 use super::fleet::{Fleet, Slot};
 use super::handover::Holding;
 use super::history::{History, Judgements, SavedFirsts, SavedHistory};
@@ -17,7 +17,9 @@ use super::{SHARDS_MAX, Shard};
 use crate::Edition;
 use crate::chain::{Banner, Linger};
 
-const SNAPSHOT_VERSION: u8 = 7;
+const SNAPSHOT_VERSION: u8 = 8;
+/// Cluster version 5 wrote [`OldCuts`].
+const SNAPSHOT_VERSION_OLD_CUTS: u8 = 7;
 /// Release 0.6.1 wrote no [`Extension`].
 const SNAPSHOT_VERSION_NO_EXTENSION: u8 = 6;
 /// The same parts, of a shard at [`Edition::Third`], as are all before.
@@ -146,6 +148,9 @@ impl Shard {
         let extended = |snapshot| (snapshot, Extension::implied_by(version));
         let saved = match version {
             SNAPSHOT_VERSION => postcard::from_bytes(bytes),
+            SNAPSHOT_VERSION_OLD_CUTS => postcard::from_bytes::<(_, Edition, OldCuts)>(bytes).map(
+                |(snapshot, edition, old)| (snapshot, Extension { edition, cuts: old.into() }),
+            ),
             SNAPSHOT_VERSION_NO_EXTENSION | SNAPSHOT_VERSION_THIRD_EDITION => {
                 postcard::from_bytes(bytes).map(extended)
             }
@@ -177,12 +182,13 @@ impl Shard {
         let history = History::load((finals, firsts), &settings, slots)?;
         let Addendum { lingering, forming, legacy } = addendum;
         let is_member = |slot: &Slot| history.is_labelled(*slot) || lingering.contains_key(slot);
-        let fits = tail.banners.iter().all(|(slot, _)| is_member(slot))
+        let fits = cuts.slots().is_sorted_by(|a, b| a < b)
+            && tail.banners.iter().all(|(slot, _)| is_member(slot))
             && lingering
                 .keys()
                 .chain(forming.keys())
                 .chain(jumped.keys())
-                .chain(cuts.by_slot().keys())
+                .chain(cuts.slots())
                 .all(|&slot| (slot as usize) < slots);
         fits.then(|| Self {
             sealed,
@@ -212,4 +218,39 @@ fn read_vehicles(mut bytes: &[u8]) -> Option<Vec<&str>> {
         bytes = rest;
     }
     Some(vehicles)
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::{Fix, Point, ReceivedBatch};
+
+    use super::*;
+    use crate::local::Local;
+
+    #[test]
+    fn a_cut_of_cluster_version_5_holds_nothing_back_and_keeps_its_slot_as_long_as_it_did() {
+        let (settings, first) = (Settings::default(), 178_030_080);
+        let (time_ms, mut batch) = (settings.start_of(first), ReceivedBatch::default());
+        batch.push(b"a", &Fix::new(time_ms, Point::from_degrees(48.0, 11.0)), time_ms).unwrap();
+        let mut local = Local::new(settings, 1, first - 5);
+        local.ingest(&[batch]);
+        let shard = local.shards_mut().next().unwrap();
+        shard.merge();
+
+        let mut bytes = shard.capture().save();
+        assert_eq!(bytes.pop(), Some(0), "it ends with the count of its shares");
+        bytes[0] = SNAPSHOT_VERSION_OLD_CUTS;
+        // A cut's slice, last slice and tag, and then the member's place, gait and first silence.
+        let share =
+            |slice: Slice| ((slice, slice + 107, 7_u64), (Point::default(), 2_u32, Some(slice)));
+        let cuts = BTreeMap::from([(0 as Slot, vec![share(first - 50), share(first - 20)])]);
+        let mut shard = Shard::load(&postcard::to_extend(&cuts, bytes).unwrap()).unwrap();
+
+        assert!(!shard.is_in_a_cut(0));
+        for (next, is_kept) in [(first + 88, true), (first + 89, false)] {
+            shard.seal(next);
+            shard.pass_to(next);
+            assert_eq!(shard.vehicles() == 1, is_kept, "at slice {next}");
+        }
+    }
 }

@@ -11,7 +11,7 @@ mod position;
 mod trace;
 
 use convoy_core::geo::METRES_PER_E7;
-use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice};
+use convoy_core::{Fix, Millis, Segment, Settings, Slice};
 
 pub use cleaning::clean;
 pub(crate) use cleaning::drop_wild;
@@ -124,20 +124,6 @@ pub(crate) fn segment_at(
         |to: usize| track.has_leg(to - 2) && !is_possible(settings, &fixes[to - 1], &fixes[to]);
     let jumps = (2..track.passed(instants.end_ms())).any(is_jump).into();
     Some(Segment { jumps, ..segment })
-}
-
-/// Where a cleaned view puts a member of a slice's cut: as an end is placed, or else at a fix.
-///
-/// The instant lies before the reckoning of those that have just fallen silent, which leaves a bend.
-pub fn place_before_cut(settings: &Settings, slice: Slice, fixes: &[Fix]) -> Option<Point> {
-    let track = Cleaned { settings, fixes };
-    // The view must also hold the fix before that instant.
-    let then_ms = settings.start_of(slice) - settings.reckon_ms_max.min(settings.look_back_ms / 2);
-    let passed = track.passed(then_ms);
-    let Some([a, b]) = picks::pick_end(settings, &track, passed, then_ms) else {
-        return fixes[..passed].last().or(fixes.first()).map(|fix| fix.point);
-    };
-    Some(Line::new(spot(&fixes[a], then_ms), spot(&fixes[b], then_ms), 0.0).point())
 }
 
 /// Whether a vehicle can have gone from `a` to the later fix `b`.
@@ -270,6 +256,7 @@ fn seconds(span_ms: Millis) -> f64 {
 
 #[cfg(test)]
 mod tests {
+    use convoy_core::Point;
     use rand::prelude::*;
 
     use super::*;

@@ -11,7 +11,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use convoy_core::{Event, Slice};
+use convoy_core::{Event, GroupChange, Slice};
+use convoy_detect::chain::Published;
 use convoy_replica::GroupId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -79,17 +80,48 @@ impl Call for AskDigest {
 
     async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<u64> {
         let Self { group, slice, born_from } = self;
-        let (replica, keeper) = node.keeper(group)?;
-        if *keeper.published().borrow() < slice {
-            return Err(Fault::Elsewhere(replica.state().leader));
-        }
-        let stored: Vec<Packed> = match keeper.shelf(slice - 1)? {
-            Shelf::Memory(volume) => volume.slices,
-            Shelf::Filed { after, .. } => {
-                read_file(&node.histories, group, &events_file(after)).await?
-            }
-        };
-        let Some(packed) = stored.into_iter().find(|it| it.slice == slice) else { return Ok(0) };
+        let Some(packed) = published_share(node, group, slice).await? else { return Ok(0) };
         Ok(node.env.compute.run(move || digest(&packed.unpack().events, born_from)).await)
     }
+}
+
+/// Asks the control log or an annex for the groups that its share of a published slice starts or changes.
+#[derive(Serialize, Deserialize)]
+pub struct AskPublished {
+    pub group: GroupId,
+    pub slice: Slice,
+}
+
+impl Call for AskPublished {
+    type Reply = Vec<Published>;
+
+    async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<Vec<Published>> {
+        let packed = published_share(node, self.group, self.slice).await?;
+        let found = |event| match event {
+            Event::Group(it) if !matches!(it.change, GroupChange::Ended(_)) => {
+                Some((it.size, it.place))
+            }
+            _ => None,
+        };
+        let events = packed.into_iter().flat_map(|packed| packed.unpack().events);
+        Ok(node.env.compute.run(move || events.filter_map(found).collect()).await)
+    }
+}
+
+async fn published_share(
+    node: &Arc<ControlNode>,
+    group: GroupId,
+    slice: Slice,
+) -> Result<Option<Packed>> {
+    let (replica, keeper) = node.keeper(group)?;
+    if *keeper.published().borrow() < slice {
+        return Err(Fault::Elsewhere(replica.state().leader));
+    }
+    let stored: Vec<Packed> = match keeper.shelf(slice - 1)? {
+        Shelf::Memory(volume) => volume.slices,
+        Shelf::Filed { after, .. } => {
+            read_file(&node.histories, group, &events_file(after)).await?
+        }
+    };
+    Ok(stored.into_iter().find(|it| it.slice == slice))
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{RouteInput, Slice};
 use convoy_detect::cells;
-use convoy_service::SliceStatus;
+use convoy_detect::chain::Published;
+use convoy_service::{FIFTH_VERSION, SliceStatus};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -20,7 +21,7 @@ use super::suspicion::Suspicion;
 use super::task::{Done, Stage};
 use crate::codec::{decode, encode, entry};
 use crate::control::alerts::pack;
-use crate::control::continuity::AskDigest;
+use crate::control::continuity::{AskDigest, AskPublished};
 use crate::routes;
 use crate::rpc::Result;
 use crate::topology::CONTROL;
@@ -70,10 +71,15 @@ impl<'a> Attempt<'a> {
 
     pub async fn detect(&mut self) -> Result<Detected> {
         let compute = &self.node.env.compute;
+        let published = match self.is_rerun && self.layout.version == FIFTH_VERSION {
+            true => Some(self.published_groups().await?),
+            false => None,
+        };
         // A key for each attempt, so that none meets the collision that an earlier one did.
         let key = xxh3_64_with_seed(&encode(&self.run), self.node.env.secret);
         self.progress.start(&SELF_STARTING, |stage, _| match stage {
             Stage::Nominate => encode(&key).into(),
+            Stage::Reduce => encode(&published).into(),
             _ => Bytes::new(),
         });
         let cells = self.progress.finish(Stage::Cluster).await?;
@@ -138,6 +144,14 @@ impl<'a> Attempt<'a> {
         let ask =
             |group| async move { node.ask(group, &AskDigest { group, slice, born_from }).await };
         Ok(try_join_all(logs.map(ask)).await?.into_iter().fold(0, u64::wrapping_add))
+    }
+
+    /// The groups that the slice's published events start or change.
+    async fn published_groups(&mut self) -> Result<Vec<Published>> {
+        let (node, slice) = (self.node, self.run.slice);
+        let logs = self.layout.partitioning.logs_at(slice).into_iter().chain([CONTROL]);
+        let ask = |group| async move { node.ask(group, &AskPublished { group, slice }).await };
+        Ok(try_join_all(logs.map(ask)).await?.concat())
     }
 
     /// Gets the outcome into every shard's log, one shard after another over `spread`. Returns the

@@ -23,9 +23,8 @@ pub struct Past {
     /// Equal for two vehicles that had the same labels in those slices.
     pub digest: u64,
     pub slot: u32,
-    /// The marks of slices `n-D` and `n-D+1`.
+    /// The mark of slice `n-D`.
     pub oldest: Mark,
-    pub anchor: Mark,
     /// The first and the second mark of slice `n-R`. Where there is no such slice, both are that of `n-1`.
     pub first: Mark,
     pub second: Mark,
@@ -289,7 +288,6 @@ impl Sums {
             digest: link(link(question.key, self.late_words(at)), self.early_words(at)),
             slot: (first_slot + at) as u32,
             oldest: self.oldest[at],
-            anchor: if question.lead == 0 { self.late.start[at] } else { self.early.start[at] },
             first: self.first[at],
             second: self.second[at],
             moving: self.moving[at],
