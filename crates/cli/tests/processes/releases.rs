@@ -3,6 +3,7 @@
 //! Each of `tests/releases/VERSION` holds one node's folder, and what the node must give from it.
 //! It was stopped with a group and a pace episode open, so their ends show that it kept its state.
 //! Never write one again. A release adds its own with `scripts/write-release-folder`.
+//! `0.7.0-preview` is of commit `dd199e02`.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
