@@ -104,3 +104,24 @@ Version 5 brought more scripts, and a second old release to build. `upgrade` too
 The goal of 20 minutes needs fewer builds. The first phase compiles convoy four times, and a Kafka broker once.
 
 Both gains are unmeasured. In the one run since, the host took up to two thirds of the virtual CPUs' time, and the first phase lasted 1,185 s.
+
+## One commit, one verdict
+
+CI refused a commit that had just passed it: schemathesis drew a new case, and found [a real bug](bugs/N1100-bad-cursor-beside-a-good-one.md). A review then listed all that depended on chance.
+
+| depended on chance | now |
+|---|---|
+| schemathesis, and the version of Hypothesis under it | seed 1, and every Python package pinned in `.ci/requirements.txt`. One old pin was no valid version |
+| ten `proptest!` blocks | `PROPTEST_RNG_SEED` in `.cargo/config.toml`, so that the README's command is fixed too |
+| the proxies' jitter and loss; `random` in the scripts' kits | drawn from the scenario's seed; seeded. Which message meets which draw still depends on the interleaving |
+| the compiler's lints | `RUSTUP_TOOLCHAIN`. A `rust-toolchain.toml` would have held users to that version too |
+| clusters beside builds, and beside each other | every build ends first. Each timed step has a lane of cores, and each scenario cores of its own |
+| N481's script, a race | an expected failure on a paused clock |
+| K31's test, a ratio of two times | a test of the conversion alone. Only an upgrade from 0.3.0 meets that wait |
+
+`scripts/search` tries other seeds, outside the gate. Chromium, Mosquitto, nginx and promtool are still whatever Debian has, since its archive keeps no old versions to pin.
+
+Dealing out cores replaced the runner's weights, its count of jobs, and its check for two scenarios on one core. A flood's senders now keep off the cores that its nodes are held to. So `burst`, `overload` and `swamped` are judged by time like the rest.
+With three cores for the senders and the check, `overload`'s check alone took over seven minutes on a busy machine, so they get five.
+
+The scripts of fixed bugs share their lane's eight cores, six at a time. A core each was not tried: a script's three nodes and its load would take turns on it.
