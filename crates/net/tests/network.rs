@@ -373,9 +373,9 @@ async fn a_web_page_or_another_version_reaches_no_handler() {
     let (b, echo) = node(None, Timing::default());
     let call: &[u8] = b"\x01\x07\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
     let openings: [(&[u8], usize); 3] = [
-        (b"POST / HTTP/1.1\r\nContent-Length: 29\r\n\r\n\0convoy\0\x07\0\0\0", 0),
+        (b"POST / HTTP/1.1\r\nContent-Length: 29\r\n\r\n\0convoy\0\x08\0\0\0", 0),
         (b"\0convoy\0\xff\0\0\0", 0),
-        (b"\0convoy\0\x07\0\0\0", 1),
+        (b"\0convoy\0\x08\0\0\0", 1),
     ];
     for (opening, handled) in openings {
         let mut socket = TcpStream::connect(b.address()).await.unwrap();
