@@ -12,6 +12,7 @@ pub struct ApiError {
     pub status: StatusCode,
     pub code: Code,
     pub message: String,
+    pub retry_after_s: u32,
 }
 
 #[derive(serde::Serialize, utoipa::ToSchema)]
@@ -42,7 +43,7 @@ impl ApiError {
             StatusCode::SERVICE_UNAVAILABLE => Code::Unavailable,
             _ => Code::Other,
         };
-        Self { status, code, message: message.to_string() }
+        Self { status, code, message: message.to_string(), retry_after_s: 1 }
     }
 
     pub fn bad_request(message: impl ToString) -> Self {
@@ -62,18 +63,18 @@ impl From<ServiceError> for ApiError {
             ServiceError::NotFound(_) => StatusCode::NOT_FOUND,
             ServiceError::Rejected(_) => StatusCode::CONFLICT,
         };
-        Self { status, code: error.code(), message: error.to_string() }
+        Self { status, code: error.code(), message: error.to_string(), retry_after_s: 1 }
     }
 }
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let status = self.status;
+        let Self { status, retry_after_s, .. } = self;
         let mut response = (status, Json(ErrorBody::from(self))).into_response();
         let headers = response.headers_mut();
         match status {
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
-                headers.insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+                headers.insert(header::RETRY_AFTER, retry_after_s.into());
             }
             // Never `Basic`: a browser would remember the password and send it for any page.
             StatusCode::UNAUTHORIZED => {

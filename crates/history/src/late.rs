@@ -59,16 +59,6 @@ pub(crate) fn drop_repeats(track: &mut Vec<(Fix, Millis)>) {
     track.dedup_by(|(fix, _), (earlier, _)| fix.alarms.is_empty() && fix.repeats(earlier));
 }
 
-/// An archive file of fixes with their vehicles and `received` times, without repeats.
-pub fn encode_late<'a>(rows: impl Iterator<Item = (&'a [u8], Fix, Millis)>) -> Vec<u8> {
-    let mut tracks = BTreeMap::<_, Vec<_>>::new();
-    for (vehicle, fix, received_ms) in rows {
-        tracks.entry(vehicle).or_default().push((fix, received_ms));
-    }
-    tracks.values_mut().for_each(drop_repeats);
-    archive::encode(tracks.iter().map(|(vehicle, track)| (*vehicle, &track[..])))
-}
-
 /// Tells a block of late fixes from every other. It decides between fixes that were received together.
 pub type BlockId = (usize, u64);
 
@@ -87,23 +77,34 @@ struct Candidate {
 pub struct Sieve {
     /// Each is in the order of time and place.
     tracks: BTreeMap<Vehicle, Vec<Candidate>>,
-    len: usize,
+    bytes: usize,
 }
 
+/// What a vehicle takes in a [`Sieve`] besides its ID and its fixes. The map's nodes may be half empty,
+/// and [`Sieve::vehicles_in`] may name it again.
+const TRACK_BYTES: usize = 2 * size_of::<(Vehicle, Vec<Candidate>)>() + 2 * size_of::<Vehicle>();
+
 impl Sieve {
-    pub fn len(&self) -> usize {
-        self.len
+    /// About how much memory it needs.
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len == 0
+        self.tracks.is_empty()
     }
 
     /// Adds rows of one block, in which each vehicle's lie together.
     pub fn add(&mut self, rows: &ReceivedBatch, block: BlockId, ahead_ms_max: Millis) {
-        self.len += rows.fixes.len();
         for track in Vec::from_iter(rows.iter()).chunk_by(|a, b| a.0 == b.0) {
             let candidates = self.tracks.entry(Vehicle::from_utf8_lossy(track[0].0)).or_default();
+            if candidates.is_empty() {
+                // A vector would begin with room for four, and most vehicles may have one.
+                candidates.reserve_exact(track.len());
+                self.bytes += TRACK_BYTES + 2 * track[0].0.len();
+            } else {
+                self.bytes -= candidates.capacity() * size_of::<Candidate>();
+            }
             let candidate = |&(_, fix, received_ms): &(_, Fix, Millis)| Candidate {
                 fix,
                 rank: (received_ms, block),
@@ -112,6 +113,7 @@ impl Sieve {
                 are_all_repeats: false,
             };
             candidates.extend(track.iter().map(candidate));
+            self.bytes += candidates.capacity() * size_of::<Candidate>();
             candidates.sort_by_key(|it| (it.fix.time_ms, it.fix.point, it.rank, it.fix.alarms));
             // Of copies with one rank, none is the earlier one that would strike the rest.
             candidates.dedup_by(|it, kept| it.rank == kept.rank && it.fix.repeats(&kept.fix));
@@ -214,7 +216,9 @@ mod tests {
     }
 
     fn file(rows: &[(Fix, Millis)]) -> Vec<u8> {
-        encode_late(rows.iter().map(|&(fix, received_ms)| (&b"a"[..], fix, received_ms)))
+        let mut track = rows.to_vec();
+        drop_repeats(&mut track);
+        archive::encode([(&b"a"[..], &track[..])].into_iter())
     }
 
     fn rows(batch: &ReceivedBatch) -> Vec<(Fix, Millis)> {

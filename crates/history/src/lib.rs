@@ -13,6 +13,7 @@ mod catalog;
 mod index;
 mod journal;
 mod late;
+mod late_file;
 mod orders;
 mod plan;
 mod repeats;
@@ -24,7 +25,8 @@ pub use journal::{
     Expiry, Fate, Fork, Journal, JournalEntry, Leases, Lineage, Record, Revocation, Statement,
     Timeline,
 };
-pub use late::{BlockId, LATE_AGE_MS_MAX, Sieve, Tombstones, encode_late};
+pub use late::{BlockId, LATE_AGE_MS_MAX, Sieve, Tombstones};
+pub use late_file::encode_late;
 pub use orders::{
     AWAITS_STORE, Found, NOT_REPEATED, Note, Notes, Orders, authors, is_most, journal_of,
 };

@@ -3,34 +3,39 @@
 //! No late file is changed. The repeats are listed in files of their own, which an export consults
 //! only for fixes whose first copy may have expired. `journal/expired-repeats.md` gives the reasons.
 
-use std::collections::BTreeMap;
-
 use convoy_core::{Fix, Millis, Vehicle};
-use convoy_formats::archive;
+use convoy_formats::archive::FileEncoder;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Kind, Segment, cover};
 
 /// Late fixes that repeat others, each with its own `received` time.
 #[derive(Default)]
-pub struct Repeats(BTreeMap<Vehicle, Vec<(Fix, Millis)>>);
+pub struct Repeats {
+    rows: Vec<(Vehicle, Fix, Millis)>,
+    long_id_bytes: usize,
+}
 
 impl Repeats {
-    pub(crate) fn push(&mut self, vehicle: &Vehicle, row: (Fix, Millis)) {
-        self.0.entry(vehicle.clone()).or_default().push(row);
+    pub(crate) fn push(&mut self, vehicle: &Vehicle, (fix, received_ms): (Fix, Millis)) {
+        self.rows.push((vehicle.clone(), fix, received_ms));
+        self.long_id_bytes += if vehicle.is_heap_allocated() { vehicle.len() } else { 0 };
     }
 
-    pub fn count(&self) -> usize {
-        self.0.values().map(Vec::len).sum()
+    /// About how much memory it holds.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.rows[..]) + self.long_id_bytes
     }
 
     /// Their file and its description, if there are any.
     pub fn into_file(mut self, born: u64) -> Option<(Vec<u8>, Segment)> {
-        let span_ms = cover(self.0.values().flatten().map(|row| (row.1, row.1)))?;
-        for track in self.0.values_mut() {
-            track.sort_by_key(|(fix, received_ms)| (fix.time_ms, fix.point, *received_ms));
+        let span_ms = cover(self.rows.iter().map(|row| (row.2, row.2)))?;
+        self.rows.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        let mut encoder = FileEncoder::default();
+        for own in self.rows.chunk_by(|a, b| a.0 == b.0) {
+            encoder.push(own[0].0.as_bytes(), &Vec::from_iter(own.iter().map(|it| (it.1, it.2))));
         }
-        let file = archive::encode(self.0.iter().map(|(id, track)| (id.as_bytes(), &track[..])));
+        let file = encoder.finish();
         let (name, size) = (format!("late-repeats-{born}"), (file.len() as u64, xxh3_64(&file)));
         Some((file, Segment::of_log(Kind::Repeats, &name, size, span_ms, born)))
     }

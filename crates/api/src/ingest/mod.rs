@@ -4,6 +4,7 @@
 //! that cannot take a body says so before it reads any of it.
 
 mod alarms;
+mod deferrals;
 pub mod positions;
 pub mod refusals;
 mod repeats;
@@ -39,6 +40,7 @@ pub struct Gateway {
     pub bytes: Places,
     unparsed: Places,
     parsers: Lane,
+    deferrals: deferrals::Deferrals,
     refusals: refusals::Memory,
     pub unreadable_rows: Counter,
     pub lost_alarms: Counter,
@@ -47,10 +49,12 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(limits: Limits) -> Self {
         let places = |count, what| Places::with_patience(count, what, limits.patience);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             bytes: places(limits.bytes_in_flight_max, "bytes of positions"),
             unparsed: places(limits.unparsed_bytes_max, "bytes of unparsed positions"),
-            parsers: Lane::new(std::thread::available_parallelism().map_or(1, usize::from)),
+            parsers: Lane::new(cores),
+            deferrals: deferrals::Deferrals::new(cores),
             refusals: refusals::Memory::default(),
             unreadable_rows: Counter::default(),
             lost_alarms: Counter::default(),
@@ -153,7 +157,11 @@ async fn save_as(
         return Err(ingested.retry_cause.unwrap_or_else(unexplained).into());
     }
     if fails_whole && Verdict::Deferred.is_among(&ingested.verdicts) {
-        return Err(ServiceError::Deferred.into());
+        let mut error = ApiError::from(ServiceError::Deferred);
+        if !parsed.has_alarms() {
+            error.retry_after_s = gateway.deferrals.book(&token, rows, Instant::now());
+        }
+        return Err(error);
     }
     if fails_whole && !rescue.is_final() {
         return Err(ServiceError::Unavailable("an alarm is not known to be saved".into()).into());

@@ -77,6 +77,25 @@ pub fn encode<'a>(tracks: impl Iterator<Item = Track<'a>>) -> Vec<u8> {
     encoder.into_file()
 }
 
+/// The same, for tracks that are made one at a time.
+pub struct FileEncoder(BlockEncoder);
+
+impl Default for FileEncoder {
+    fn default() -> Self {
+        Self(BlockEncoder::new())
+    }
+}
+
+impl FileEncoder {
+    pub fn push(&mut self, id: &[u8], rows: &[(Fix, Millis)]) {
+        self.0.add_track(id, rows);
+    }
+
+    pub fn finish(self) -> Vec<u8> {
+        self.0.into_file()
+    }
+}
+
 /// The coded file of the same fixes as another.
 pub fn recode(file: &[u8]) -> Result<Vec<u8>> {
     let mut encoder = BlockEncoder::new();

@@ -177,6 +177,10 @@ impl BaseNode {
         self.meters.readings.lock().gauges.memory_bytes
     }
 
+    pub(crate) fn has_room_for_late_rows(&self) -> bool {
+        self.account.has_room_for_late_rows(self.memory_bytes())
+    }
+
     pub(crate) fn memory_pressure(&self) -> Option<Pressure> {
         match self.memory_bytes().saturating_sub(self.config.memory_bytes_max) {
             0 => None,

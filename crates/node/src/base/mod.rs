@@ -1,6 +1,7 @@
 //! What every part of a node builds on: its options, its view of the cluster, its logs, the time, the
 //! state of its peers, and calls to them.
 
+pub mod account;
 pub mod chunks;
 pub mod clock;
 pub mod close;
@@ -34,6 +35,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use self::account::Account;
 use self::chunks::CHUNK_BYTES;
 use self::detours::Detours;
 use self::health::Meters;
@@ -97,6 +99,7 @@ pub struct BaseNode {
     shown_wall_ms: Mutex<Option<Millis>>,
     pub holdover: Mutex<Holdover>,
     pub meters: Meters,
+    pub account: Arc<Account>,
     pub started: Instant,
     pub leaving: AtomicBool,
     pub stop: CancellationToken,
@@ -117,6 +120,7 @@ impl BaseNode {
             id: store.node_id(),
             host: Host::new(store, config.address.clone(), env.network.clone(), timing),
             holdover: Mutex::new(Holdover::new(&*env.clock)),
+            account: Account::new(config.memory_bytes_max, config.cores).into(),
             config,
             env,
             view: watch::Sender::new(view.map(Arc::new)),

@@ -106,6 +106,7 @@ pub struct Vitals {
     id: NodeId,
     wall_ms: Millis,
     pressure: Option<Pressure>,
+    has_room_for_late_rows: bool,
     lag: Duration,
     /// To its nearest peer.
     round_trip: Duration,
@@ -129,6 +130,7 @@ impl Call for Pulse {
             id: node.id,
             wall_ms: node.wall_ms(),
             pressure: node.pressure(),
+            has_room_for_late_rows: node.has_room_for_late_rows(),
             lag,
             round_trip: node.peers.nearest_and_lags().0,
             lateness: node.peers.lateness(),
@@ -203,6 +205,17 @@ impl Peers {
     /// The peer's pressure, if it has lately been heard.
     pub fn pressure(&self, id: NodeId) -> Option<Option<Pressure>> {
         self.read(id, |word, _| Some(word.vitals.pressure))
+    }
+
+    /// Whether late rows must wait for the peer. One that is slow, catching up or out of disk may never
+    /// file what it has, and must not stop the rest. No alert waits for it, and it applies only as much
+    /// of its logs as it can save.
+    pub fn holds_late_rows_back(&self, id: NodeId) -> bool {
+        let holds_back = |Word { vitals, .. }: &Word, _| {
+            let has_disk = !matches!(vitals.pressure, Some(Pressure::Disk | Pressure::Inodes));
+            Some(!vitals.has_room_for_late_rows && vitals.is_rested && has_disk)
+        };
+        self.read(id, holds_back) == Some(true)
     }
 
     /// Whether the peer could lead now, and if so, whether it has long been able to.

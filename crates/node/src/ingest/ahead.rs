@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use convoy_core::{FixBatch, Millis, Verdict};
+use convoy_core::{Fix, FixBatch, Millis, Verdict};
 use convoy_replica::Members;
 use convoy_service::Charter;
 use futures::StreamExt;
@@ -26,14 +26,21 @@ use crate::topology::CONTROL;
 pub struct Withheld(Vec<Option<Verdict>>);
 
 impl Withheld {
-    /// Holds back the fixes with a time before an instant as well, as late.
-    pub fn add_late(&mut self, fixes: &FixBatch, before_ms: Millis) {
+    /// Holds back as well those of the fixes with a time before an instant for which `judge` has a verdict.
+    pub fn add_before(
+        &mut self,
+        fixes: &FixBatch,
+        before_ms: Millis,
+        judge: impl Fn(&Fix) -> Option<Verdict>,
+    ) {
         if fixes.span_ms().is_none_or(|(first_ms, _)| first_ms >= before_ms) {
             return;
         }
-        for (row, _) in fixes.iter().enumerate().filter(|(_, (_, fix))| fix.time_ms < before_ms) {
-            self.0.resize(fixes.len(), None);
-            self.0[row] = Some(Verdict::Late);
+        self.0.resize(fixes.len(), None);
+        for ((_, fix), verdict) in fixes.iter().zip(&mut self.0) {
+            if fix.time_ms < before_ms {
+                *verdict = judge(&fix).or(*verdict);
+            }
         }
     }
 

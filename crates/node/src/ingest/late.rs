@@ -1,113 +1,73 @@
 //! Keeps the fixes whose slices have closed.
 //!
 //! They have a queue, a call and a log entry of their own, so they hold no place that a timely fix
-//! could use. A trickle of them always passes. More than that waits while timely fixes wait or a close
-//! is near, and is [deferred](Verdict::Deferred) if that lasts, or if the shard has no room.
-//! `journal/late-positions.md` gives the reasons.
+//! could use. They are [deferred](Verdict::Deferred) unless they get a turn in their gateway's
+//! [lane](super::late_lane), and both their shard and its copies' [accounts](crate::base::account) have room.
+//! `journal/late-positions.md` and `journal/late-backlog.md` give the reasons.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use convoy_core::{Fix, FixBatch, Millis, ShardMap, Verdict};
 use convoy_history::{LATE_AGE_MS_MAX, Tombstones};
 use convoy_net::Lane;
-use convoy_service::{Ingested, ServiceError};
-use parking_lot::Mutex;
+use convoy_service::{Ingested, ServiceError, Ticket};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
 use super::IngestNode;
 use super::gateway::{Gateway, gather, split};
+use super::late_lane::Turn;
 use super::leader::{room, stamp};
-use super::queue::{Batch, Queue, Wave};
+use super::queue::{Batch, Wave};
+use super::reservation::{BYTES_A_VEHICLE, Fill};
 use super::search::{PATIENCE, call_leader};
 use super::unnamed::{self, Orders};
+use crate::base::account::{LATE_MOST_DIVISOR, LATE_OWN_DIVISOR};
 use crate::base::replicas::require_leading;
 use crate::codec::Verdicts;
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::shard::late::LateHeader;
 use crate::shard::{ShardCopy, State};
 
-/// So many rows may be under way from a gateway however busy it is.
-const TRICKLE_ROWS: usize = 2_000;
-/// And no more than that set out in this time while it is busy. Beyond the fleet's limit, every refused
-/// fix comes back as a late one.
-const TRICKLE_SPAN: Duration = Duration::from_millis(100);
-/// So many more may be while it has time, for each core.
-const BULK_ROWS_A_CORE: usize = 20_000;
-/// So many times those may be waiting for their turn, or under way.
-const BULKS_HELD: usize = 4;
-const WAIT_MAX: Duration = Duration::from_millis(1_500);
-const POLL: Duration = Duration::from_millis(20);
 /// Timely fixes wait behind an entry, so it has no more rows than this.
 const ENTRY_ROWS_MAX: usize = 8_192;
-/// The unfiled late fixes of a node's shards may take its memory divided by this. Filing them takes
-/// twice as much again, one shard at a time.
-const MEMORY_DIVISOR: u64 = 32;
-/// It bounds the time that filing takes.
-const UNFILED_BYTES_MAX: u64 = 32 << 20;
+/// It bounds the time that filing a shard's rows takes. That needs as much memory again, one shard at a time.
+const UNFILED_BYTES_MAX: u64 = 64 << 20;
 
-/// A gateway's late fixes.
-pub struct LateLane {
-    queue: Queue,
-    trickle: Semaphore,
-    /// When the rows that have trickled while it was busy will have had their time.
-    trickled_until: Mutex<Instant>,
-    bulk: Semaphore,
-    bulk_rows: usize,
-    held: Semaphore,
+fn is_busy(node: &IngestNode, gateway: &Gateway) -> bool {
+    node.close_is_near() || gateway.admission.is_crowded()
 }
 
-impl LateLane {
-    pub fn new(cores: usize) -> Self {
-        let bulk_rows = BULK_ROWS_A_CORE * cores;
-        Self {
-            queue: Queue::default(),
-            trickle: Semaphore::new(TRICKLE_ROWS),
-            trickled_until: Mutex::new(Instant::now()),
-            bulk: Semaphore::new(bulk_rows),
-            bulk_rows,
-            held: Semaphore::new(BULKS_HELD * bulk_rows),
-        }
-    }
+/// What becomes of the rows of a request whose slices have been published.
+pub enum Closed {
+    None,
+    Pass(Turn),
+    /// Those before this time are deferred, but for alarms.
+    Wait(Millis),
+}
 
-    /// Books so many rows against the pace of a busy gateway, unless they would pass it.
-    fn may_trickle(&self, rows: usize) -> bool {
-        let now = Instant::now();
-        let mut until = self.trickled_until.lock();
-        let end = now.max(*until) + TRICKLE_SPAN * rows as u32 / TRICKLE_ROWS as u32;
-        let fits = end <= now + TRICKLE_SPAN;
-        if fits {
-            *until = end;
-        }
-        fits
+/// Asks for the turn of a request's closed rows. They need it even to be told from repeats, since that
+/// takes the way of timely rows, and would take it again each time that they are deferred.
+pub async fn take_turn(
+    node: &IngestNode,
+    gateway: &Gateway,
+    ticket: &Ticket,
+    fixes: &FixBatch,
+) -> convoy_service::Result<Closed> {
+    let before_ms = node.known_charter()?.settings.end_of(node.meters.published.load(Relaxed));
+    if fixes.span_ms().is_none_or(|(first_ms, _)| first_ms >= before_ms) {
+        return Ok(Closed::None);
     }
-
-    /// A turn for so many rows, if one comes in time. It lasts until the permits are dropped.
-    async fn take_turn(
-        &self,
-        rows: usize,
-        wait_max: Duration,
-        is_busy: impl Fn() -> bool,
-    ) -> Option<Vec<SemaphorePermit<'_>>> {
-        let up_to = |rows_max: usize| rows.min(rows_max) as u32;
-        if let Ok(permit) = self.trickle.try_acquire_many(up_to(TRICKLE_ROWS + 1))
-            && (!is_busy() || self.may_trickle(rows))
-        {
-            return Some(vec![permit]);
-        }
-        let held = self.held.try_acquire_many(up_to(BULKS_HELD * self.bulk_rows)).ok()?;
-        let turn = async {
-            let permit = self.bulk.acquire_many(up_to(self.bulk_rows)).await.ok()?;
-            while is_busy() {
-                sleep(POLL).await;
-            }
-            Some(vec![held, permit])
-        };
-        timeout(wait_max, turn).await.ok()?
+    let rows = fixes.iter().filter(|(_, fix)| fix.time_ms < before_ms).count();
+    let mut turn = gateway.late_lane.try_turn(rows, is_busy(node, gateway));
+    // The answer for timely fixes must not wait for late ones.
+    if turn.is_none() && rows == fixes.len() {
+        ticket.resize(0);
+        turn = gateway.late_lane.wait_for_turn(rows, || is_busy(node, gateway)).await;
     }
+    Ok(turn.map_or(Closed::Wait(before_ms), Closed::Pass))
 }
 
 /// A repeat or a conflict is kept too if it has an alarm, since trackers raise one with their last time.
@@ -117,32 +77,40 @@ fn is_to_keep(fix: &Fix, verdict: Verdict) -> bool {
 }
 
 /// Keeps those of the fixes that have been found late, and gives them their final verdicts.
-pub async fn keep(node: &IngestNode, gateway: &Gateway, fixes: &FixBatch, ingested: &mut Ingested) {
+pub async fn keep(
+    node: &IngestNode,
+    gateway: &Gateway,
+    closed: Closed,
+    fixes: &FixBatch,
+    ingested: &mut Ingested,
+) {
     let Ingested { verdicts, retry_cause } = ingested;
     if !fixes.has_alarms() && !Verdict::Late.is_among(verdicts) {
         return;
     }
     let rows = fixes.iter().zip(&*verdicts);
     let is_chosen = Vec::from_iter(rows.map(|((_, fix), verdict)| is_to_keep(&fix, *verdict)));
-    let (late, lane) = (fixes.select(&is_chosen), &gateway.late);
+    let (late, lane) = (fixes.select(&is_chosen), &gateway.late_lane);
     if late.is_empty() {
         return;
     }
-    // The answer for timely fixes must not wait for late ones.
-    let wait_max = if late.len() == fixes.len() { WAIT_MAX } else { Duration::ZERO };
-    let is_busy = || node.close_is_near() || gateway.admission.is_crowded();
+    let turn = match closed {
+        Closed::Pass(turn) => Some(turn),
+        Closed::None | Closed::Wait(_) => lane.try_turn(late.len(), is_busy(node, gateway)),
+    };
     let mut outcomes = vec![Verdict::Deferred; late.len()];
-    if let Some(_turn) = lane.take_turn(late.len(), wait_max, is_busy).await
+    if let Some(_turn) = turn
         && let Ok(view) = node.view()
     {
         // They stay with a vehicle's first shard, which has all its erasures.
         let founders = ShardMap::equal(view.topology.shard_maps.founders);
         let (parts, homes) = split(&late, &founders, None);
-        let answers =
-            lane.queue.push(parts, Some(Instant::now() + node.forwarder.interval(node))).await;
+        let due = Instant::now() + node.forwarder.interval(node);
+        let answers = gateway.late_queue.push(parts, Some(due)).await;
         let cause;
         (outcomes, cause) = gather(&homes, answers);
         *retry_cause = retry_cause.take().or(cause);
+        lane.note_refused(outcomes.iter().filter(|it| **it == Verdict::Deferred).count());
     }
     let chosen = verdicts.iter_mut().zip(is_chosen).filter_map(|(it, is)| is.then_some(it));
     for (verdict, outcome) in chosen.zip(outcomes) {
@@ -163,7 +131,7 @@ pub async fn forward(node: Arc<IngestNode>, gateway: Arc<Gateway>) {
         };
         batch.answer(&call.await);
     };
-    gateway.late.queue.run(|wave: Wave| wave.batches.into_values().map(&send).collect()).await;
+    gateway.late_queue.run(|wave: Wave| wave.batches.into_values().map(&send).collect()).await;
 }
 
 /// Hands late fixes to their shard's leader. The call's body is their batch.
@@ -219,6 +187,26 @@ impl Screen<'_> {
     }
 }
 
+/// A shard's share of what its smallest copy lets late rows take, as far as its fleet leaves room.
+fn room_bytes(fill: &Fill) -> u64 {
+    let bytes = |vehicles: usize| vehicles.saturating_mul(BYTES_A_VEHICLE) as u64;
+    let (all, unused) = (bytes(fill.room), bytes(fill.unused()));
+    (all / LATE_OWN_DIVISOR + unused / 4).min(all / LATE_MOST_DIVISOR).min(UNFILED_BYTES_MAX)
+}
+
+/// Whether to file so many bytes of late rows at once. A checkpoint costs time and memory for the whole
+/// fleet, so it must free enough to be worth that. Alarms do not wait once half of their own room is used.
+fn wants_checkpoint(fill: &Fill, bytes: u64, has_alarms: bool) -> bool {
+    let (room_bytes, fleet_bytes) = (room_bytes(fill), (fill.vehicles * BYTES_A_VEHICLE) as u64);
+    bytes >= (room_bytes / 2).max(fleet_bytes / 4)
+        || (has_alarms && bytes >= room_bytes + room_bytes / 2)
+}
+
+fn copies_have_room(node: &IngestNode, copy: &ShardCopy) -> bool {
+    node.has_room_for_late_rows()
+        && !copy.replica.state().voters.keys().any(|&id| node.peers.holds_late_rows_back(id))
+}
+
 /// Commits one entry with those of the rows that may be kept.
 async fn commit(
     node: &IngestNode,
@@ -244,10 +232,11 @@ async fn commit(
         tombstones: &catalog.tombstones,
         old_orders: has_unnamed.then(|| unnamed::orders(node)).flatten(),
     };
-    let room_bytes = (node.least_memory_a_shard(copy) / MEMORY_DIVISOR).min(UNFILED_BYTES_MAX);
+    let fill = node.fill(copy);
+    let (room_bytes, copies_have_room) = (room_bytes(&fill), copies_have_room(node, copy));
     // Alarms have as much room again, since the rest may keep theirs full for most of a minute.
     let has_room_for = |fix: &Fix| match fix.alarms.is_empty() {
-        true => unfiled_bytes < room_bytes,
+        true => unfiled_bytes < room_bytes && copies_have_room,
         false => unfiled_bytes < 2 * room_bytes,
     };
     let (mut verdicts, mut kept) = (Vec::new(), FixBatch::default());
@@ -271,14 +260,8 @@ async fn commit(
     if kept.is_empty() {
         return Ok(verdicts);
     }
-    // An early checkpoint costs time and memory for the whole fleet, and a full shard has neither to spare.
-    // Just then there is no end of late fixes, since those of every refused vehicle come back as such.
-    // So it asks for one only when its alarms have used half of their own room.
     let bytes = unfiled_bytes + kept.as_bytes().len() as u64;
-    let wants_room = match node.fill(copy).has_its_fleet() {
-        true => kept.has_alarms() && bytes >= room_bytes + room_bytes / 2,
-        false => bytes >= room_bytes / 2,
-    };
+    let wants_room = wants_checkpoint(&fill, bytes, kept.has_alarms());
     let header = LateHeader { received_ms, erased_before_ms: catalog.erased_before_ms, wants_room };
     let has_room = has_time && room(node, copy).pressure(false).is_none();
     let is_kept = has_room
@@ -325,37 +308,5 @@ mod tests {
         // The orders are still being read, or some have expired.
         assert_eq!(judge(None, "other"), [Deferred, Kept]);
         assert_eq!(judge(orders(5_000), "other"), [Late, Kept]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn only_a_trickle_passes_while_the_gateway_is_busy() {
-        let lane = LateLane::new(1);
-        let trickle = lane.take_turn(TRICKLE_ROWS, WAIT_MAX, || true).await;
-        assert!(trickle.is_some());
-        assert!(lane.take_turn(1, WAIT_MAX, || true).await.is_none());
-        let calm_at = Instant::now() + WAIT_MAX / 2;
-        assert!(lane.take_turn(1, WAIT_MAX, || Instant::now() < calm_at).await.is_some());
-        assert!(Instant::now() >= calm_at);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn late_fixes_take_little_of_a_gateway_that_refuses_timely_ones() {
-        let (lane, mut rows) = (LateLane::new(1), 0);
-        for _ in 0..50 {
-            let turn = lane.take_turn(TRICKLE_ROWS, Duration::ZERO, || true).await;
-            sleep(Duration::from_millis(20)).await;
-            rows += TRICKLE_ROWS * usize::from(turn.is_some());
-        }
-        assert!(rows <= 10 * TRICKLE_ROWS, "{rows} late rows passed in a second");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_body_of_any_size_gets_its_turn_and_then_has_the_lane_to_itself() {
-        let lane = LateLane::new(1);
-        let huge = lane.take_turn(1_000_000, Duration::ZERO, || false).await;
-        assert!(huge.is_some());
-        let began = Instant::now();
-        assert!(lane.take_turn(TRICKLE_ROWS + 1, WAIT_MAX, || false).await.is_none());
-        assert_eq!(began.elapsed(), Duration::ZERO, "no more rows are held");
     }
 }

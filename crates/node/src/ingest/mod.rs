@@ -17,6 +17,7 @@ pub mod gateway;
 mod hold;
 mod interval;
 pub mod late;
+mod late_lane;
 pub mod leader;
 mod moved;
 pub mod newcomers;

@@ -68,6 +68,11 @@ impl Fill {
         self.fixes >= self.fix_limits()[0] / 2
     }
 
+    /// For how many more vehicles it has the memory.
+    pub fn unused(&self) -> usize {
+        self.room.saturating_sub(self.vehicles.max(self.fixes / FIXES_A_VEHICLE))
+    }
+
     pub fn has_its_fleet(&self) -> bool {
         self.vehicles >= self.vehicles_max
     }

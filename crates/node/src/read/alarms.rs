@@ -118,7 +118,7 @@ impl Call for ReadAlarms {
                 }
             };
             in_memory.iter().for_each(|(id, fix, at_ms)| take((id.as_bytes(), *fix, *at_ms)));
-            late.rows_in(&window).for_each(&mut take);
+            late.alarms_in(&window).for_each(&mut take);
             for block in blocks.iter().filter(|it| has_alarms(it).unwrap_or(true)) {
                 for (id, rows) in decode_block(block).map_err(unavailable)?.iter() {
                     rows.iter().for_each(|&(fix, received_ms)| take((id, fix, received_ms)));

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use convoy_core::{Millis, ReceivedBatch, ShardMaps, Vehicle};
 
 use convoy_formats::archive::decode_block;
-use convoy_history::{Erasure, Filter, Kind, Segment, Span, encode_late, overlaps};
+use convoy_history::{Erasure, Filter, Kind, Segment, Span, overlaps};
 use convoy_net::{Address, Lane};
 use convoy_service::{ClusterStatus, ServiceError};
 use futures::future::BoxFuture;
@@ -243,10 +243,7 @@ impl Call for ListEvidence {
             return Ok(Listing { unfiled, ..listing });
         }
         let (listing, late) = copy.machine.glance(|it| (look(it), it.archive.late().clone())).await;
-        let encode = move || {
-            let rows = late.rows_in(&query.window).filter(|row| query.wants(row.0));
-            query.pick(encode_late(rows).into())
-        };
+        let encode = move || query.pick(late.encode(&query.window, |id| query.wants(id)).into());
         Ok(Listing { unfiled: node.env.background.run(encode).await?, ..listing })
     }
 }

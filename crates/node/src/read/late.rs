@@ -13,14 +13,16 @@ use convoy_formats::archive::{decode_block, last_vehicle};
 use convoy_history::{Entry, Erasure, Filter, Index, Kind, Sieve, Span, overlaps};
 use convoy_service::ServiceError;
 use futures::TryStreamExt;
+use futures::future::OptionFuture;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::ReadNode;
 use super::export::{Listing, PATIENCE, Query, ReadArchive, Source, read_on_a_holder};
 use crate::history::read::{Reader, runs};
 use crate::rpc::{Fault, Result, unavailable};
 
-/// About 25 MB.
-const SIEVE_ROWS: usize = 400_000;
+/// Some 400,000 fixes of few vehicles, or a third as many of one fix each.
+const SIEVE_BYTES: usize = 32 << 20;
 
 /// Whether a vehicle that has just been erased has late fixes. A repeat can be kept after an erasure's
 /// bound is found and before its tombstone is in the log. A second erasure takes it, and leaves no such gap.
@@ -193,7 +195,7 @@ impl LateReader {
 
     /// The next fixes, or `None` after the last.
     pub async fn next(&mut self) -> Result<Option<Vec<ReceivedBatch>>> {
-        let Some(mut sieve) = self.next_sieve().await? else { return Ok(None) };
+        let Some((mut sieve, _room)) = self.next_sieve().await? else { return Ok(None) };
         if let Some(whole_from_ms) = self.whole_from_ms {
             for number in 0..self.repeats.sources.len() {
                 match self.strike_listed(&mut sieve, number, whole_from_ms).await {
@@ -206,8 +208,12 @@ impl LateReader {
         Ok(Some(self.node.env.background.run(move || sieve.into_batches()).await))
     }
 
-    /// The next fixes, held against those that are still stored.
-    pub async fn next_sieve(&mut self) -> Result<Option<Sieve>> {
+    /// The next fixes, held against those that are still stored, and the room that they take.
+    pub async fn next_sieve(&mut self) -> Result<Option<(Sieve, Option<OwnedSemaphorePermit>)>> {
+        // A person or an erasure waits for one vehicle's few fixes, which must not queue behind a backlog's.
+        let is_bulk = self.query.vehicles.is_none() && !self.unread.is_empty();
+        let room =
+            OptionFuture::from(is_bulk.then(|| self.node.account.reserve(SIEVE_BYTES))).await;
         let mut sieve = self.fill().await?;
         if sieve.is_empty() {
             return Ok(None);
@@ -221,7 +227,7 @@ impl LateReader {
                 }
             }
         }
-        Ok(Some(sieve))
+        Ok(Some((sieve, room)))
     }
 
     /// Strikes out what one list has of the repeats of fixes that may have expired.
@@ -262,7 +268,7 @@ impl LateReader {
     async fn fill(&mut self) -> Result<Sieve> {
         let mut sieve = Sieve::default();
         let ahead_ms_max = self.node.known_charter()?.settings.ahead_ms_max;
-        while sieve.len() < SIEVE_ROWS
+        while sieve.bytes() < SIEVE_BYTES
             && let Some((number, entry)) = self.unread.pop_front()
         {
             self.give_way().await;

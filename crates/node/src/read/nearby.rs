@@ -12,7 +12,7 @@ use convoy_core::evidence::Tracks;
 use convoy_core::nearby::{Centre, Contacts, Nearby, Search};
 use convoy_core::{Fix, Millis, RangeSet, Vehicle};
 use convoy_formats::archive::{decode_block, split};
-use convoy_history::{Filter, Kind, LATE_AGE_MS_MAX, Segment, encode_late};
+use convoy_history::{Filter, Kind, LATE_AGE_MS_MAX, Segment};
 use convoy_service::{Partial, ServiceError};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -229,8 +229,7 @@ impl Call for SearchNearby {
                 _ => node.shards.peek_with_unfiled(&copy.machine, &window, vehicles, look).await,
             };
             let encode = move || {
-                let rows = late.rows_in(&window).take_while(|_| kind == Kind::Late);
-                timely.unwrap_or_else(|| encode_late(rows).into())
+                timely.unwrap_or_else(|| late.encode(&window, |_| kind == Kind::Late).into())
             };
             let names = sources
                 .iter()

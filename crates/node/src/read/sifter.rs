@@ -11,6 +11,7 @@ use convoy_core::Millis;
 use convoy_history::{Kind, Repeats, Span};
 use convoy_service::ServiceError;
 use futures::future::join_all;
+use tokio::sync::Mutex;
 use tokio::time::{sleep, sleep_until};
 
 use super::ReadNode;
@@ -29,8 +30,8 @@ const WAIT_MS_MAX: Millis = 600_000;
 const STEPS_A_PERIOD: Millis = 256;
 /// A sifter that is behind takes so much at a time, or one file.
 const STEP_MS: Millis = 3_600_000;
-/// A step with more is split. They take some 80 MB.
-const REPEATS_MAX: usize = 2_000_000;
+/// A step whose repeats take more is split. They are about a million.
+const REPEATS_BYTES_MAX: usize = 64 << 20;
 
 pub async fn run(node: Arc<ReadNode>) {
     let founders = loop {
@@ -39,13 +40,15 @@ pub async fn run(node: Arc<ReadNode>) {
             _ => sleep(INTERVAL).await,
         }
     };
-    join_all((0..founders).map(|shard| keep_sifted(&node, shard))).await;
+    // Shards take turns, since a step holds its repeats, and a copy of the fixes that are in no file.
+    let turn = Mutex::new(());
+    join_all((0..founders).map(|shard| keep_sifted(&node, shard, &turn))).await;
 }
 
-async fn keep_sifted(node: &Arc<ReadNode>, shard: usize) {
+async fn keep_sifted(node: &Arc<ReadNode>, shard: usize, turn: &Mutex<()>) {
     let mut leases = None;
     loop {
-        match step(node, shard, &mut leases).await {
+        match step(node, shard, turn, &mut leases).await {
             Ok(true) => continue,
             Ok(false) => {}
             Err(fault) => tracing::debug!(shard, %fault, "cannot sift late fixes"),
@@ -55,7 +58,12 @@ async fn keep_sifted(node: &Arc<ReadNode>, shard: usize) {
 }
 
 /// Sifts the oldest of the late fixes, if they are due. Returns whether it has.
-async fn step(node: &Arc<ReadNode>, shard: usize, leases: &mut Option<Leases>) -> Result<bool> {
+async fn step(
+    node: &Arc<ReadNode>,
+    shard: usize,
+    turn: &Mutex<()>,
+    leases: &mut Option<Leases>,
+) -> Result<bool> {
     // They last until the next are taken.
     let former_leases = leases.take();
     let led = node.shards.copy(shard).ok().filter(|copy| copy.replica.state().leading);
@@ -69,6 +77,7 @@ async fn step(node: &Arc<ReadNode>, shard: usize, leases: &mut Option<Leases>) -
     let Some(mut until_ms) = due_until_ms(node, &history, oldest, needed_from_ms)? else {
         return Ok(false);
     };
+    let _turn = turn.lock().await;
     let (first_ms, mut repeats) = (oldest.0, Repeats::default());
     loop {
         match find(node, shard, first_ms..until_ms, &mut repeats).await {
@@ -131,14 +140,14 @@ async fn find(
     }
     let query = Query { shard, kind: Kind::Late, window, vehicles: None };
     let mut reader = LateReader::new(node.clone(), query, Millis::MIN, late, timely).await?;
-    while let Some(sieve) = reader.next_sieve().await? {
+    while let Some((sieve, _room)) = reader.next_sieve().await? {
         let mut taken = std::mem::take(repeats);
         let list = move || {
             sieve.list_repeats(&mut taken);
             taken
         };
         *repeats = node.env.background.run(list).await;
-        if repeats.count() > REPEATS_MAX {
+        if repeats.bytes() > REPEATS_BYTES_MAX {
             return Ok(false);
         }
     }

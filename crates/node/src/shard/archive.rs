@@ -16,7 +16,7 @@ use convoy_formats::archive::{PackedEncoder, recode};
 use convoy_history::{Kind, Span, cover, overlaps};
 use serde::{Deserialize, Serialize};
 
-use super::late::{LateHeader, Unfiled};
+use super::late::{Entry, LateHeader, Unfiled};
 use crate::codec::{decode_stored, encode};
 
 /// The version of a shard's checkpoint, which begins with its archive. It also stands for the form of
@@ -124,9 +124,9 @@ impl Archive {
         self.open_span = Some((first_ms.min(received_ms), last_ms.max(received_ms)));
     }
 
-    pub fn push_late(&mut self, header: LateHeader, rows: Bytes) {
+    pub fn push_late(&mut self, header: LateHeader, entry: Entry) {
         self.bounds.stamp_ms = self.bounds.stamp_ms.max(header.received_ms);
-        self.open_late.push(header, rows);
+        self.open_late.push(entry, header.wants_room);
     }
 
     /// The names and the spans of the files of a kind, oldest first.
@@ -205,14 +205,15 @@ impl Archive {
         let late = late.span().map(|span| (self.late.add(Kind::Late, span), late));
         let of_timely = timely.iter().map(|(name, it, _)| (name.clone(), sos_among(it.alarms())));
         let ever = Millis::MIN..Millis::MAX;
-        let of_late = late.iter().map(|(name, it)| (name.clone(), sos_among(it.rows_in(&ever))));
+        let of_late = late.iter().map(|(name, it)| (name.clone(), sos_among(it.alarms_in(&ever))));
         self.sos_of_last_cut = of_timely.chain(of_late).collect();
         move || {
             let timely = timely.map(|(name, fixes, span)| {
                 let file = encode_timely(fixes, span);
                 (name, if is_coded { recode(&file).expect("it was just made") } else { file })
             });
-            timely.into_iter().chain(late.map(|(name, fixes)| (name, fixes.encode()))).collect()
+            let late = late.map(|(name, fixes)| (name, fixes.encode(&ever, |_| true)));
+            timely.into_iter().chain(late).collect()
         }
     }
 
@@ -235,6 +236,7 @@ mod tests {
     use convoy_formats::archive;
 
     use super::*;
+    use crate::base::account::Account;
 
     #[test]
     fn a_checkpoint_has_the_bounds_and_both_kinds_of_file() {
@@ -242,7 +244,7 @@ mod tests {
         for received_ms in [5, 9] {
             archive.note_saved(received_ms);
             let header = LateHeader { received_ms, erased_before_ms: None, wants_room: false };
-            archive.push_late(header, Bytes::new());
+            archive.push_late(header, Entry::new(received_ms, &[], &Account::new(0, 1)).0);
             assert_eq!(archive.cut(&mut Shard::new(Default::default(), 0, 1, 0))().len(), 2);
         }
         assert_eq!(archive.expire(7), ["fixes-00000000", "late-00000000"]);
@@ -264,7 +266,7 @@ mod tests {
         shard.take_packed(&PackedFixes::named(rows.clone(), received_ms));
         archive.note_saved(received_ms);
         let header = LateHeader { received_ms, erased_before_ms: None, wants_room: false };
-        archive.push_late(header, rows);
+        archive.push_late(header, Entry::new(received_ms, &rows, &Account::new(0, 1)).0);
         let _unmade = archive.cut(&mut shard);
         for name in ["fixes-00000000", "late-00000000"] {
             assert_eq!(archive.sos_in(name).unwrap(), [("pressed".into(), sos, received_ms)]);

@@ -1,5 +1,6 @@
 //! A fleet that is larger than the nodes can detect in time, or hold.
 
+mod backlog;
 mod busy;
 mod disk;
 
