@@ -3,6 +3,7 @@
 
     scripts/bench-capacity.py cost CONVOY      # the full load: 2M vehicles
     scripts/bench-capacity.py backlog CONVOY   # a continent of 16M, and a death in a backlog
+    scripts/bench-capacity.py late CONVOY      # a continent of 8M, and a backlog that is late
     scripts/bench-capacity.py scan CONVOY      # the full load's file, on one thread
 
 Each node has TLS, fsync and two pinned cores, and the generator has the other cores. After the
@@ -10,10 +11,15 @@ warm-up and a healthy time, the coordinator is killed 50 ms before a close, and 
 With `backlog`, 40% of the fleet has been out of reach for 40 s by then, and is halfway through
 sending its backlog in 10 s. For release 0.5.0, add --post and a later --generator.
 
+With `late`, a quarter is out of reach for 150 s and sends its backlog in 60 s, and no node is killed
+unless --down-s says so. With --plain-sender, the load comes from a program that mixes late and timely
+rows and repeats what is refused: `cargo build --release -p convoy-traffic --example plain_sender`.
+
 It exits with 0 if the fleet holds: every alert came within 2 s of its close, no fix that was sent
-a second before its close was late or given up, and the checks of `convoy bench` passed. It exits
-with 1 if not, and with 2 if it could not measure. The warm-up is not judged, so a long run, in which
-the route model grows and history is merged, needs a long --healthy-s: see journal/thirty-minutes.md.
+a second before its close was late or given up, no node passed its memory, and the checks of
+`convoy bench` passed, if that sent the load. It exits with 1 if not, and with 2 if it could not measure.
+The warm-up is not judged, so a long run, in which the route model grows and history is merged, needs
+a long --healthy-s: see journal/thirty-minutes.md.
 
 It needs Linux and 8 cores, or 10 from 12M vehicles on, and takes 9 minutes. With --trace, which also
 needs `perf` and root, `scripts/bench-time.py` can then say where the time went.
@@ -23,6 +29,7 @@ import argparse
 import json
 import math
 import os
+import re
 import shlex
 import shutil
 import signal
@@ -31,6 +38,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from http.client import HTTPException, HTTPSConnection
@@ -42,10 +50,31 @@ SLICE_S = 10
 # A slice closes so long after a multiple of SLICE_S.
 CLOSE_S = 5
 ALERT_MS_MAX = 2000
-OUTAGE_S = 40
 MIB = 1 << 20
 # A profile ends so long after the kill.
 TRACE_AFTER_KILL_S = 70
+PLAIN_SENDERS = 2
+
+
+@dataclass
+class Test:
+    """A fleet, and its carrier's outage if it has one."""
+
+    preset: str
+    vehicles: int
+    down_s: int = 70
+    back_s: int = 60
+    outage_s: int = 0
+    outage_share: float = 0
+    backlog_s: int = 0
+
+
+TESTS = {
+    "cost": Test("peak", 2_000_000),
+    "scan": Test("peak", 2_000_000),
+    "backlog": Test("continent", 16_000_000, 70, 60, 40, 0.4, 10),
+    "late": Test("continent", 8_000_000, 0, 200, 150, 0.25, 60),
+}
 
 
 def parse_options() -> argparse.Namespace:
@@ -57,19 +86,20 @@ def parse_options() -> argparse.Namespace:
         return math.ceil(int(text) / SLICE_S) * SLICE_S
 
     add = parser.add_argument
-    add("test", choices=["cost", "backlog", "scan"])
+    add("test", choices=TESTS)
     add("convoy", help="the binary to measure")
     add("--generator", help="the binary that runs `bench` and `sim` (the same)")
     add("--vehicles", type=int, help="the size of the fleet")
     add("--seed", type=int, default=0)
     add("--post", action="store_true", help="send by POST, not over a stream")
+    add("--plain-sender", help="the binary that sends the load in place of `bench`")
     add("--verify", action="store_true", help="end with CONVOY's `verify`")
     add("--retain", help="how long fixes are kept, such as 10min")
     add("--expire-after-s", type=int, help="apply --retain once, so long into the load")
     add("--warm-up-s", type=slices, default=290, help="(%(default)s)")
     add("--healthy-s", type=slices, default=60, help="(%(default)s)")
-    add("--down-s", type=slices, default=70, help="0 kills no node (%(default)s)")
-    add("--back-s", type=slices, default=60, help="after the restart (%(default)s)")
+    add("--down-s", type=slices, help="0 kills no node (70; 0 with `late`)")
+    add("--back-s", type=slices, help="after the restart (60; 200 with `late`)")
     add("--pin", type=int, default=2, help="cores a node; 0 pins none (%(default)s)")
     add("--memory", default="6553MiB", help="each node's limit (%(default)s)")
     add("--port", type=int, default=os.environ.get("PORT", "7700"), help="up to +52")
@@ -78,20 +108,28 @@ def parse_options() -> argparse.Namespace:
     add("--keep", type=Path, help="copy the logs and the report to this folder")
     add("--trace", action="store_true", help="also keep stages' times and a profile")
     options = parser.parse_args()
+    for name in ["vehicles", "down_s", "back_s"]:
+        if getattr(options, name) is None:
+            setattr(options, name, getattr(TESTS[options.test], name))
     if options.trace and not options.keep:
         parser.error("--trace needs --keep")
     if options.healthy_s <= 0 or options.back_s <= 0:
         parser.error("--healthy-s and --back-s must be above 0")
     if options.expire_after_s is not None and not options.retain:
         parser.error("--expire-after-s needs --retain")
+    size = re.fullmatch(r"(\d+)([MG])iB", options.memory)
+    if not size:
+        parser.error("--memory must be in MiB or GiB")
+    options.memory_mib = int(size[1]) * (1024 if size[2] == "G" else 1)
     options.generator = options.generator or options.convoy
     return options
 
 
 def traffic_flags(options: argparse.Namespace) -> list[str]:
-    preset = "continent" if options.test == "backlog" else "peak"
-    fleet = [f"--vehicles={options.vehicles}"] if options.vehicles else []
-    return [f"--preset={preset}", f"--seed={options.seed}", *fleet]
+    preset = TESTS[options.test].preset
+    return as_flags(
+        {"preset": preset, "seed": options.seed, "vehicles": options.vehicles}
+    )
 
 
 @dataclass
@@ -125,11 +163,12 @@ class Phase:
     end: float
     nodes: list[Usage]
 
-    def waits_ms(self, report: Any) -> list[float]:
+    def waits_ms(self, waits_ms: dict[int, float]) -> list[float]:
+        """Picks its own from those of all slices."""
         return [
-            it["wait_ms"]
-            for it in report["alerts"]["slices"]
-            if self.start <= it["slice"] * SLICE_S + 55 < self.end
+            wait_ms
+            for number, wait_ms in sorted(waits_ms.items())
+            if self.start <= number * SLICE_S + 55 < self.end
         ]
 
 
@@ -138,6 +177,8 @@ class Cluster:
         self.options, self.folder = options, folder
         self.children: list[subprocess.Popen[bytes]] = []
         self.running: dict[int, subprocess.Popen[bytes]] = {}
+        self.waits_ms: dict[int, float] = {}
+        self.waits_noted = 0.0
         self.seeds = [f"127.0.0.1:{options.port + 50 + node}" for node in NODES]
         self.urls = ",".join(f"https://127.0.0.1:{options.port + n}" for n in NODES)
         self.cores = sorted(os.sched_getaffinity(0))
@@ -210,6 +251,14 @@ class Cluster:
                 return json.loads(body)
         raise RuntimeError("no node gives its status")
 
+    def note_waits(self) -> None:
+        """Notes the latest slices' waits, once a slice, if the load does not follow the alerts."""
+        if self.options.plain_sender and time.time() > self.waits_noted + SLICE_S:
+            self.waits_noted = time.time()
+            body = self.get(next(iter(self.running)), "/v1/status")
+            for it in json.loads(body)["slices"] if body else []:
+                self.waits_ms[it["slice"]] = it["close_to_alert_ms"]
+
     def watch(self, name: str, end: float, awaited: int | None = None) -> Phase:
         """Samples the nodes until a time, or until the awaited node is ready."""
         start = time.time()
@@ -219,6 +268,7 @@ class Cluster:
             time.sleep(min(left_s, 0.25))
             last = [Usage.of(node) for node in self.running.values()]
             peaks = [max(peak, now.resident) for peak, now in zip(peaks, last)]
+            self.note_waits()
             if awaited is not None and self.get(awaited, "/readyz") is not None:
                 break
         used = [
@@ -242,20 +292,45 @@ class Run:
 
     def __init__(self, cluster: Cluster) -> None:
         self.cluster, self.options = cluster, cluster.options
-        options, self.backlog = cluster.options, cluster.options.test == "backlog"
-        vehicles = options.vehicles or (16e6 if self.backlog else 2e6)
-        preparing_s = 4 + vehicles / 1e6 * (0.5 + 3 / len(cluster.spare_cores))
+        options, self.test = cluster.options, TESTS[cluster.options.test]
+        preparing_s = 4 + options.vehicles / 1e6 * (0.5 + 3 / len(cluster.spare_cores))
         self.start = math.ceil((time.time() + preparing_s) / SLICE_S) * SLICE_S
         self.warm = self.start + options.warm_up_s
         self.trouble = self.warm + options.healthy_s
-        self.close = self.trouble + self.backlog * OUTAGE_S + CLOSE_S
+        self.close = self.trouble + self.test.outage_s + CLOSE_S
         self.end = self.trouble
-        if options.down_s or self.backlog:
+        if options.down_s or self.test.outage_s:
             self.end = self.close + options.down_s + options.back_s - 1
         self.ready = "no node was killed"
 
-    def start_load(self) -> subprocess.Popen[bytes]:
+    def outage_flags(self, after_s: int) -> dict[str, float]:
+        if not self.test.outage_s:
+            return {}
+        return {
+            "outage-s": self.test.outage_s,
+            "outage-share": self.test.outage_share,
+            "backlog-s": self.test.backlog_s,
+            "outage-after-s": after_s,
+        }
+
+    def start_plain_sender(self, part: int) -> subprocess.Popen[bytes]:
         options, cluster = self.options, self.cluster
+        flags = {
+            "url": cluster.urls,
+            "start": self.start,
+            "duration-s": self.end - self.start,
+            "late-s-max": 44,
+            "part": f"{part}/{PLAIN_SENDERS}",
+            "in-flight": 384 // PLAIN_SENDERS,
+        }
+        flags |= self.outage_flags(self.trouble - self.start)
+        command = [options.plain_sender, *traffic_flags(options), *as_flags(flags)]
+        return cluster.spawn(f"plain-{part}", cluster.spare_cores, command)
+
+    def start_load(self) -> list[subprocess.Popen[bytes]]:
+        options, cluster = self.options, self.cluster
+        if options.plain_sender:
+            return [self.start_plain_sender(part) for part in range(PLAIN_SENDERS)]
         flags = {
             "url": cluster.urls,
             "start": self.start,
@@ -264,9 +339,7 @@ class Run:
             "late-s-max": 44,
             "report": cluster.folder / "report.json",
         }
-        if self.backlog:
-            flags |= {"outage-s": OUTAGE_S, "outage-share": 0.4, "backlog-s": 10}
-            flags["outage-after-s"] = options.healthy_s
+        flags |= self.outage_flags(options.healthy_s)
         command = [
             options.generator,
             "bench",
@@ -274,7 +347,7 @@ class Run:
             *as_flags(flags),
         ]
         command += ["--post"] * options.post + options.bench_flags
-        return cluster.spawn("bench", cluster.spare_cores, command)
+        return [cluster.spawn("bench", cluster.spare_cores, command)]
 
     def start_profile(self) -> subprocess.Popen[bytes]:
         """Samples the nodes' cores, idle ones too, and notes each fsync."""
@@ -295,20 +368,21 @@ class Run:
 
     def play(self) -> list[Phase]:
         """Returns the phases, the healthy one first, once the load has ended."""
-        cluster, load = self.cluster, self.start_load()
+        cluster, senders = self.cluster, self.start_load()
         cluster.watch("start", self.start)
-        if load.poll() is not None:
-            raise RuntimeError("`bench` did not start")
+        if any(sender.poll() is not None for sender in senders):
+            raise RuntimeError("the load did not start")
         cluster.watch("warm-up", self.warm)
         profile = self.start_profile() if self.options.trace else None
         phases = [self.stay_healthy()]
-        if self.backlog:
-            phases.append(cluster.watch("outage", self.trouble + OUTAGE_S))
+        if self.test.outage_s:
+            phases.append(cluster.watch("outage", self.trouble + self.test.outage_s))
         if self.options.down_s:
             phases += self.kill_coordinator()
         if time.time() < self.end:
             phases.append(cluster.watch("after", self.end))
-        load.wait(timeout=240)
+        for sender in senders:
+            sender.wait(timeout=240)
         if profile and profile.wait(timeout=60):
             raise RuntimeError("`perf` failed")
         return phases
@@ -347,13 +421,16 @@ class Run:
         return [down, back]
 
 
-def print_figures(report: Any, phases: list[Phase]) -> None:
+def print_phases(phases: list[Phase], waits_ms: dict[int, float]) -> None:
     for phase in phases:
         cores = (it.cpu_s / (phase.end - phase.start) for it in phase.nodes)
         print(f"{phase.name}: cores", *(f"{it:.2f}" for it in cores), end="; ")
         print("MiB", *(it.resident // MIB for it in phase.nodes), end="; ")
-        print("last alerts, ms", *map(round, phase.waits_ms(report)[-8:]))
-    healthy, ingest = phases[0], report["ingest"]
+        print("last alerts, ms", *map(round, phase.waits_ms(waits_ms)[-20:]))
+
+
+def print_figures(report: Any, healthy: Phase) -> None:
+    ingest = report["ingest"]
     # Eight vehicles send a point a second. A cluster that takes fewer does not hold.
     points = report["vehicles"] / 8 * (healthy.end - healthy.start)
     cpu_ns = sum(it.cpu_s for it in healthy.nodes) * 1e9 / points
@@ -364,7 +441,37 @@ def print_figures(report: Any, phases: list[Phase]) -> None:
     print(f"memory, healthy: {memory} MiB a node")
     print(f"written, healthy: {written:.1f} bytes a fix and copy")
     print("ack:", ", ".join(f"{k} {ms:.0f} ms" for k, ms in ingest["ack_ms"].items()))
-    print(f"slowest alert: {report['alerts']['close_to_alert_ms']['max']:.0f} ms")
+
+
+def judge_bench(
+    folder: Path, healthy: Phase
+) -> tuple[dict[int, float], dict[str, int]]:
+    """Prints its figures, and returns each slice's wait and the faults."""
+    report = json.loads((folder / "report.json").read_text())
+    print_figures(report, healthy)
+    planted, slices = report["planted"] or {}, report["alerts"]["slices"]
+    return {it["slice"]: it["wait_ms"] for it in slices}, {
+        "timely fixes late": report["ingest"]["late_with_time_to_spare"],
+        "fixes given up": report["fixes"]["unsent"],
+        "convoys missed": len(planted.get("missed", [])),
+        "convoys reported twice": len(planted.get("reported_twice", [])),
+        "near misses reported": len(planted.get("near_misses_reported", [])),
+    }
+
+
+def judge_plain(run: Run) -> tuple[dict[int, float], dict[str, int]]:
+    """The same for plain senders. The waits are those that the coordinator has measured."""
+    counts: Counter[str] = Counter()
+    for log in run.cluster.folder.glob("plain-*.log"):
+        counts.update(json.loads(log.read_text()))
+    print("load:", json.dumps(counts))
+    measured = range((run.warm - 55) // SLICE_S + 1, (run.end - 55) // SLICE_S)
+    waits_ms = {it: ms for it, ms in run.cluster.waits_ms.items() if it in measured}
+    return waits_ms, {
+        "timely fixes late": counts["late_with_time_to_spare"],
+        "fixes given up": counts["made"] - counts["settled"],
+        "slices without a known wait": len(measured) - len(waits_ms),
+    }
 
 
 def describe(faults: dict[str, int]) -> str:
@@ -392,27 +499,23 @@ def measure_cluster(cluster: Cluster) -> bool:
         cluster.retain(options.retain)
     run = Run(cluster)
     phases = run.play()
-    report = json.loads((cluster.folder / "report.json").read_text())
-    print_figures(report, phases)
+    if options.plain_sender:
+        waits_ms, faults = judge_plain(run)
+    else:
+        waits_ms, faults = judge_bench(cluster.folder, phases[0])
+    print_phases(phases, waits_ms)
+    print(f"slowest alert: {max(waits_ms.values()):.0f} ms")
     print("returning node:", run.ready)
     print("routes at the end:", json.dumps(cluster.status().get("routes"))[:300])
-    planted, slices = report["planted"] or {}, report["alerts"]["slices"]
-    faults = {
-        "slices over 2 s": sum(it["wait_ms"] > ALERT_MS_MAX for it in slices),
-        "timely fixes late": report["ingest"]["late_with_time_to_spare"],
-        "fixes given up": report["fixes"]["unsent"],
-        "convoys missed": len(planted.get("missed", [])),
-        "convoys reported twice": len(planted.get("reported_twice", [])),
-        "near misses reported": len(planted.get("near_misses_reported", [])),
-    }
+    faults["slices over 2 s"] = sum(it > ALERT_MS_MAX for it in waits_ms.values())
+    most_mib = max(node.resident for phase in phases for node in phase.nodes) // MIB
+    faults["MiB past a node's memory"] = max(0, most_mib - options.memory_mib)
     if options.verify:
         # It can take longer than the load, and may be cut short.
         print("before verify:", describe(faults) or "no fault", flush=True)
         faults["failure of verify"] = int(not verify(cluster))
     found = describe(faults)
-    print(
-        f"{report['vehicles']} vehicles:", f"DO NOT HOLD: {found}" if found else "hold"
-    )
+    print(f"{options.vehicles} vehicles:", f"DO NOT HOLD: {found}" if found else "hold")
     return not found
 
 

@@ -100,7 +100,7 @@ class Plan:
         self.urls = ",".join(f"https://{host}:{options.port}" for host in self.hosts)
         self.warm = options.start + options.warm_up_s
         self.trouble = self.warm + options.healthy_s
-        outage_s = capacity.OUTAGE_S if self.is_backlog else 0
+        outage_s = capacity.TESTS["backlog"].outage_s if self.is_backlog else 0
         self.close = self.trouble + outage_s + capacity.CLOSE_S
         self.back = self.close + options.down_s
         self.end = self.back + options.back_s - 1
@@ -324,7 +324,7 @@ def load_command(plan: Plan) -> list[str]:
     }
     if plan.is_backlog:
         flags |= {"warm-up-s": options.warm_up_s, "duration-s": plan.end - plan.warm}
-        flags |= {"outage-s": capacity.OUTAGE_S, "outage-share": 0.4}
+        flags |= {"outage-s": capacity.TESTS["backlog"].outage_s, "outage-share": 0.4}
         flags |= {"backlog-s": BACKLOG_S, "outage-after-s": options.healthy_s}
     else:
         # Every answer is counted, and each is for another position.
@@ -354,8 +354,9 @@ def print_figures(plan: Plan, report: Any) -> None:
         "down": (plan.close, plan.back),
         "back": (plan.back, plan.end),
     }
+    by_slice = {it["slice"]: it["wait_ms"] for it in report["alerts"]["slices"]}
     for name, (start, end) in spans.items():
-        waits_ms = capacity.Phase(name, start, end, []).waits_ms(report)
+        waits_ms = capacity.Phase(name, start, end, []).waits_ms(by_slice)
         print(f"alerts, {name}, ms:", *map(round, waits_ms))
     print("routes at the end:", json.dumps(plan.status()["routes"]))
 
