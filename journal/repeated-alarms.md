@@ -125,3 +125,23 @@ It now makes them from its clock, which the test simulates, and four runs gave t
 ## A wrong guess
 
 The two minutes first began anew with each press that counted. An older test showed that this hid a third press which 0.6.1 had told.
+
+## In doubt, a person is told
+
+The sections above took three doubts for copies, so as not to page twice. Each could hide a press, and two of those rules had themselves bred bugs (N910, N960). They are reversed.
+
+| doubt | before | now | the price |
+|---|---|---|---|
+| A bridge was away, and its broker may have dropped a press (N572) | It went on counting, from files in its spool | Each connection counts anew | A press from its absence pages again, unless it has a time and comes within two minutes or with its next position |
+| An acknowledgement was sent, and the same bytes come with `dup` (N640) | The ID was kept until a ping's answer | It is forgotten, on disk too, before the acknowledgement leaves | A lost acknowledgement pages again for a press without a usable time, or after two minutes |
+| Two bridges pass on a press without a time within 2 s | Their made-up times matched | Only IDs count | It pages twice if one bridge has connected since the vehicle's last time (N672), and at the edge of a period |
+
+That deleted `RelayTime`, `bursts.rs`, the anchors' log, the file of sightings, anchors of a wrong clock, and three functions of the ledger. A message with alarms still costs one sync.
+In the scripted test, five presses without a time, of which two fall in one bridge's absence, now page seven times in place of five.
+
+**What can still be hidden.** A broker also drops messages for a connected bridge that is far behind, and says nothing. That bridge may then name a stuck clock's second press as the other named the first.
+To close that, bridges could share no names at all, and every press without a time would page twice. The other bridge still tells the press, so this was left.
+
+**N161 stays.** A set clock that stands still gives two presses within two minutes the same bytes as a tracker's own resend. Those two minutes are also what keeps the first two rows above from doubling presses that have a time,
+and the manual promises them to senders without IDs. Counting the two minutes from the row's own time would tell most such presses. It would also page for each resend of a late press, and of any press from a clock in the wrong zone. It was not built.
+The first press has paged under two minutes before, and stays at the top until somebody acknowledges it. `open_N161_*` shows what is left.

@@ -22,3 +22,6 @@ A press without a time that was sent so raised twice. That matters if the first 
 
 **To try.** Nothing in an MQTT message is the same for two subscribers and different for two presses, unless the publisher adds it, as in `sos|@17`.
 A bridge could mark what it finds waiting after a stop as a backlog, at the price of hiding a stuck clock's second press from that time.
+
+**Later.** Its fix hid a stuck clock's second press if the broker had dropped the first for an absent bridge. `a_press_that_the_broker_dropped_*` shows that on the old code.
+A bridge now [counts anew at each connection](../repeated-alarms.md#in-doubt-a-person-is-told), so the table's last row pages twice again.

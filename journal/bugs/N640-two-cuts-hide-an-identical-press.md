@@ -1,6 +1,6 @@
 # N640: two cuts can hide an identical MQTT press
 
-State: fixed for two cuts; one cut is a stated limit. See [repeated-alarms](../repeated-alarms.md#an-acknowledgement-that-nothing-confirms). Found by reading the fix of [N501](N501-mqtt-number-is-reused-across-a-restart.md).
+State: fixed, [also for one cut](../repeated-alarms.md#in-doubt-a-person-is-told), which `a_press_under_a_number_that_was_acknowledged_counts` failed before. See [repeated-alarms](../repeated-alarms.md#an-acknowledgement-that-nothing-confirms). Found by reading the fix of [N501](N501-mqtt-number-is-reused-across-a-restart.md).
 
 **What it takes.** The broker gets the acknowledgement of a press, and the link or the bridge fails within that round trip. The next alarm with that packet
 number has the same bytes, and its first try is lost too, so that the bridge first sees it with `dup`. It gets the earlier press's ID, and pages nobody.

@@ -1,6 +1,6 @@
 # N672: two MQTT bridges count a press from different times, and page twice
 
-State: open only for a vehicle that has never told a time. Found by an independent tester (a model), with Mosquitto and a release build. It is what remains of [N572](N572-two-bridges-page-twice.md).
+State: open, on the safe side: the fix below could hide a press, and [was undone](../repeated-alarms.md#in-doubt-a-person-is-told). `open_n672_*` shows it. Found by an independent tester (a model), with Mosquitto and a release build. It is what remains of [N572](N572-two-bridges-page-twice.md).
 
 **Steps.** Run two bridges with spools on one topic, one of them 50 ms further from the broker. Wait 15 s. Each press is an SOS without a time.
 

@@ -12,3 +12,5 @@ The price is a second page if such a row is stored again over 4 s later, and its
 It left [N960](N960-one-press-hides-two-of-another-bridge.md), where the bridges agree on no ID.
 
 **Tests.** `a_press_counts_though_one_bridge_*` in `triage/tests/corpus/alarms.rs`, and [a script](../../tests/known-bugs/bridge/fixed/N910-two-bridges-hide-a-timeless-sos.py).
+
+**Later.** Bridges [no longer make up times](../repeated-alarms.md#in-doubt-a-person-is-told), so this fix and its unit tests are gone. `a_time_that_a_bridge_made_up_*` takes their place.

@@ -11,3 +11,5 @@ The price is a second page in two narrow cases: a third bridge is later still, o
 
 **Test.** `one_bridges_press_hides_no_second_one_*` in `triage/tests/corpus/alarms.rs` tries every order of the copies. It was seen to fail first.
 A first fix moved any later time, and this test caught it paging twice.
+
+**Later.** Bridges [no longer make up times](../repeated-alarms.md#in-doubt-a-person-is-told), so this fix and its unit tests are gone. `a_time_that_a_bridge_made_up_*` takes their place.

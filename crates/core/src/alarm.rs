@@ -73,7 +73,7 @@ pub enum Dating {
     Backlog,
     /// The row had none, and got its arrival. That says nothing about whether it is a copy.
     Arrival,
-    /// The row had none, and a bridge gave it a [`RelayTime`](crate::RelayTime).
+    /// The row had none, and a bridge of cluster version 5 made one up. It counts as [`Self::Arrival`].
     Bridge,
 }
 

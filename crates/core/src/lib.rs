@@ -25,7 +25,7 @@ mod vicinity;
 
 pub use alarm::{Alarms, Dating};
 pub use batch::{BatchError, BatchSummary, FixBatch, ReceivedBatch};
-pub use delivery::{DeliveryId, RelayTime};
+pub use delivery::DeliveryId;
 pub use event::{
     Ending, Event, EventType, GroupChange, GroupEvent, GroupId, Kind, SliceEvents, Warning,
 };

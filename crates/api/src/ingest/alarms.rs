@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use convoy_core::{Alarms, Dating, Fix, FixBatch, Millis, RelayTime, Verdict};
+use convoy_core::{Alarms, Dating, Fix, FixBatch, Millis, Verdict};
 use convoy_formats::Stranded;
 use convoy_formats::body::Parsed;
 use convoy_formats::trackers::Report;
@@ -46,13 +46,9 @@ impl Arrival {
         }
     }
 
-    /// Gives a row that was sent without a time the one that is stored. That of a bridge stands if it is
-    /// fresh. A vehicle's presses in one request get a millisecond each, so that exports have them all.
+    /// Gives a row that was sent without a time the one that is stored.
+    /// A vehicle's presses in one request get a millisecond each, so that exports have them all.
     fn date(self, sent: Fix, earlier_presses: Millis) -> Fix {
-        let is_fresh = (sent.time_ms - self.time_ms).abs() <= RelayTime::FRESH_MS;
-        if sent.alarms.dating() == Dating::Bridge && is_fresh {
-            return sent;
-        }
         let alarms = sent.alarms.dated_by(Dating::Arrival);
         Fix { time_ms: self.time_ms + earlier_presses, alarms, ..sent }
     }
@@ -184,18 +180,6 @@ mod tests {
     use convoy_core::Point;
 
     use super::*;
-
-    #[test]
-    fn a_bridges_time_stands_only_while_it_is_fresh() {
-        let arrival = Arrival { time_ms: 1_780_300_800_500, is_ahead: false };
-        let stored = |ahead_ms| {
-            let alarms = Alarms::SOS.dated_by(Dating::Bridge);
-            let fix = arrival.date(Fix::unplaced(Some(arrival.time_ms + ahead_ms), alarms), 0);
-            (fix.time_ms - arrival.time_ms, fix.alarms.dating())
-        };
-        assert_eq!(stored(-1_500), (-1_500, Dating::Bridge));
-        assert_eq!([-9 * 86_400_000, -5_000, 5_000].map(stored), [(0, Dating::Arrival); 3]);
-    }
 
     #[test]
     fn the_alarm_of_an_erased_fix_is_not_rescued_even_ahead_of_the_clock() {

@@ -1,23 +1,21 @@
 //! Tells a message with alarms that the broker sends again from a new one with the same bytes.
 //!
 //! MQTT gives a message no ID, but it comes again under its packet number, with the flag `dup`. So each
-//! first delivery gets an ID, which is kept under its number until the broker surely has the
-//! acknowledgement. A `dup` that matches nothing is new too, since its first try may have been lost.
+//! first delivery gets an ID, which is kept under its number until it is acknowledged. From then on the broker
+//! may use that number for an identical press, whose first try may be lost. So a `dup` that matches nothing is new.
 //! Where it can be, the ID is the [one that other bridges give](super::sightings).
 //!
-//! The ID, and the [time](super::bursts) of a press that has none, ride in the message's correlation
-//! data. The bridge has no other use for that, and it lasts in the spool.
+//! The ID rides in the message's correlation data. The bridge has no other use for that, and it lasts in the spool.
 
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 
-use convoy_core::{Dating, Fix, RelayTime};
+use convoy_core::Fix;
 use convoy_formats::body::Parsed;
 use jiff::Timestamp;
 use rumqttc::v5::mqttbytes::v5::Publish;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::bursts::Bursts;
 use super::sightings::Sightings;
 use super::slots::SlotFile;
 use crate::BridgeOptions;
@@ -28,9 +26,8 @@ const RETAINED: &[u8] = b"retained";
 pub(crate) type Clock = Box<dyn Fn() -> Timestamp + Send>;
 
 /// A message that the broker may send again.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Delivery {
-    number: u16,
+#[derive(Clone, Copy)]
+struct Delivery {
     /// The hash of its topic and payload.
     content: u64,
     id: u64,
@@ -38,12 +35,11 @@ pub(crate) struct Delivery {
 
 pub(crate) struct Deliveries {
     by_number: HashMap<u16, Delivery>,
-    /// The same for the next run. It is not synced, so a power cut may tell a press twice.
+    /// The same for the next run. Only what is forgotten is synced, so a power cut may tell a press twice.
     file: SlotFile<2>,
     /// The numbers from earlier connections that this one has not brought again.
     awaited: HashSet<u16>,
     sightings: Sightings,
-    bursts: Bursts,
     clock: Clock,
     client_id: String,
     /// How many IDs it has made up.
@@ -51,14 +47,13 @@ pub(crate) struct Deliveries {
 }
 
 impl Deliveries {
-    /// Its files are named `stem`, with their own extensions.
+    /// Its file is named `stem`, with its own extension.
     pub fn new(options: &BridgeOptions, stem: Option<PathBuf>, clock: Clock) -> Self {
         Self {
             by_number: HashMap::new(),
             file: SlotFile::new(stem.as_ref().map(|it| it.with_extension("deliveries"))),
             awaited: HashSet::new(),
-            sightings: Sightings::new(&options.topics, stem.as_deref()),
-            bursts: Bursts::default(),
+            sightings: Sightings::new(&options.topics),
             clock,
             client_id: options.broker.client_id.clone(),
             count: 0,
@@ -68,7 +63,7 @@ impl Deliveries {
     pub fn connect(&mut self, is_resumed: bool) {
         if is_resumed {
             for (number, [content, id]) in self.file.load() {
-                self.by_number.insert(number, Delivery { number, content, id });
+                self.by_number.insert(number, Delivery { content, id });
             }
         } else {
             // A new session has nothing to send again.
@@ -76,15 +71,12 @@ impl Deliveries {
             self.file.clear();
         }
         self.awaited = self.by_number.keys().copied().collect();
-        self.sightings.connect(is_resumed);
-        self.bursts.connect();
+        self.sightings.connect();
     }
 
     /// The broker has granted the filters.
     pub fn subscribe(&mut self) {
-        let now_ms = (self.clock)().as_millisecond();
-        self.sightings.subscribe(now_ms);
-        self.bursts.subscribe(now_ms);
+        self.sightings.subscribe((self.clock)().as_millisecond());
     }
 
     /// Takes each message as it comes from the broker, and gives one with alarms its [`source`].
@@ -96,26 +88,22 @@ impl Deliveries {
         if message.pkid != 0 && !message.dup {
             self.end_resending();
         }
-        let mut alarmed = parsed.to_send().filter(|it| !it.1.alarms.is_empty());
-        let Some((vehicle, fix, _)) = alarmed.next() else { return };
-        let is_timeless_press =
-            fix.time_ms == 0 && fix.alarms.has_press() && alarmed.next().is_none();
+        let Some((vehicle, ..)) = parsed.to_send().find(|it| !it.1.alarms.is_empty()) else {
+            return;
+        };
         let content = xxh3_64(&[&message.topic[..], b"\0", &message.payload].concat());
         // The broker sets this flag only on what it has kept from before the subscription.
         let source = if message.retain {
             [RETAINED, &content.to_le_bytes()].concat()
         } else {
-            let earlier = self.get(message.pkid).filter(|it| message.dup && it.content == content);
+            let earlier = self.by_number.get(&message.pkid).copied();
+            let earlier = earlier.filter(|it| message.dup && it.content == content);
             let id = earlier.map_or_else(|| self.new_id(content, vehicle, now), |it| it.id);
             // At QoS 0 it has no number, and never comes again.
             if message.pkid != 0 {
-                self.remember(Delivery { number: message.pkid, content, id });
+                self.remember(message.pkid, Delivery { content, id });
             }
-            let is_to_date = is_timeless_press && earlier.is_none() && self.sightings.are_shared();
-            match is_to_date.then(|| self.bursts.date(vehicle, now.as_millisecond())).flatten() {
-                Some(RelayTime(time_ms)) => format!("{id}@{time_ms}").into(),
-                None => id.to_string().into(),
-            }
+            id.to_string().into()
         };
         message.properties.get_or_insert_default().correlation_data = Some(source.into());
     }
@@ -127,38 +115,29 @@ impl Deliveries {
         })
     }
 
-    fn remember(&mut self, delivery: Delivery) {
-        self.awaited.remove(&delivery.number);
-        self.by_number.insert(delivery.number, delivery);
-        self.file.store(delivery.number, [delivery.content, delivery.id]);
+    fn remember(&mut self, number: u16, delivery: Delivery) {
+        self.awaited.remove(&number);
+        self.by_number.insert(number, delivery);
+        self.file.store(number, [delivery.content, delivery.id]);
     }
 
-    /// What has been taken under a number, and not yet forgotten.
-    pub fn get(&self, number: u16) -> Option<Delivery> {
-        self.by_number.get(&number).copied()
-    }
-
-    /// The broker has its acknowledgement, and may have used its number again since.
-    pub fn forget(&mut self, delivery: Delivery) {
-        if self.get(delivery.number) == Some(delivery) {
-            self.by_number.remove(&delivery.number);
-            self.file.store(delivery.number, [0; 2]);
+    /// It must come before these numbers are acknowledged, which frees them for other messages.
+    pub fn forget(&mut self, numbers: impl IntoIterator<Item = u16>) {
+        let mut has_changed = false;
+        for number in numbers.into_iter().filter(|it| self.by_number.remove(it).is_some()) {
+            self.file.store(number, [0; 2]);
+            has_changed = true;
+        }
+        if has_changed {
+            self.file.sync();
         }
     }
 
-    /// A resumed session begins with all that lacks an acknowledgement, so the broker has the others'.
+    /// A resumed session begins with all that lacks an acknowledgement, so the broker is done with the others.
     /// Should it send one later still, that is told twice.
     pub fn end_resending(&mut self) {
-        for number in std::mem::take(&mut self.awaited) {
-            if let Some(delivery) = self.get(number) {
-                self.forget(delivery);
-            }
-        }
-    }
-
-    /// It must come before any acknowledgement.
-    pub fn sync(&mut self) {
-        self.sightings.sync();
+        let awaited = std::mem::take(&mut self.awaited);
+        self.forget(awaited);
     }
 }
 
@@ -171,15 +150,6 @@ pub(crate) fn stamp(source: &[u8], row: u32, fix: Fix) -> Fix {
     if fix.alarms.is_empty() {
         return fix;
     }
-    let sent_by = |source| fix.alarms_sent_by(source, row.into());
-    if source.starts_with(RETAINED) {
-        return Fix { alarms: sent_by(source).marked_old(), ..fix };
-    }
-    let dated = str::from_utf8(source).ok().and_then(|it| it.split_once('@'));
-    match dated.and_then(|(id, time_ms)| Some((id, time_ms.parse().ok()?))) {
-        Some((id, time_ms)) => {
-            Fix { time_ms, alarms: sent_by(id.as_bytes()).dated_by(Dating::Bridge), ..fix }
-        }
-        None => Fix { alarms: sent_by(source), ..fix },
-    }
+    let alarms = fix.alarms_sent_by(source, row.into());
+    Fix { alarms: if source.starts_with(RETAINED) { alarms.marked_old() } else { alarms }, ..fix }
 }

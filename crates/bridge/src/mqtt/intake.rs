@@ -115,7 +115,6 @@ impl Intake {
         if !self.rows.is_empty() {
             self.sender.add(std::mem::take(&mut self.rows))?;
         }
-        self.deliveries.sync();
         self.recorder.commit()?;
         self.spool.sweep();
         Ok(())

@@ -5,7 +5,6 @@
 
 mod anchors;
 mod broker;
-mod bursts;
 mod claim;
 mod deliveries;
 mod intake;

@@ -22,7 +22,6 @@ use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use super::TICK;
 use super::claim::Claim;
-use super::deliveries::Delivery;
 use super::intake::Intake;
 use super::window::Window;
 use crate::BridgeOptions;
@@ -109,8 +108,8 @@ struct Session<'a> {
 
 /// What the answer to a ping shows, besides that the link lives.
 enum Ping {
-    /// The broker has the acknowledgements of these.
-    Behind(Vec<Delivery>),
+    /// Nothing more. It went between acknowledgements.
+    Between,
     /// The connection is seconds old, so the broker has sent again all that it will.
     Timed,
 }
@@ -120,7 +119,7 @@ impl Session<'_> {
         self.packets.send(packet).ok();
         self.sent += 1;
         if self.sent.is_multiple_of(PACKETS_A_PING) {
-            self.ping(Ping::Behind(Vec::new()));
+            self.ping(Ping::Between);
         }
     }
 
@@ -129,13 +128,9 @@ impl Session<'_> {
         self.unanswered.push_back(ping);
     }
 
-    /// MQTT does not answer an acknowledgement, so a ping follows those of alarms.
-    fn acknowledge(&mut self, numbers: Vec<u16>, intake: &Intake) {
-        let alarms = Vec::from_iter(numbers.iter().filter_map(|it| intake.deliveries.get(*it)));
+    fn acknowledge(&mut self, numbers: Vec<u16>, intake: &mut Intake) {
+        intake.deliveries.forget(numbers.iter().copied());
         numbers.into_iter().for_each(|it| self.send(Packet::PubAck(PubAck::new(it, None))));
-        if !alarms.is_empty() {
-            self.ping(Ping::Behind(alarms));
-        }
     }
 
     async fn read(&mut self, mut inlet: impl AsyncRead + Unpin) -> Result<Infallible, Fault> {
@@ -221,11 +216,8 @@ impl Session<'_> {
                 self.window.add(message, serial);
             }
             Packet::PingResp(_) => {
-                let deliveries = &mut self.intake.borrow_mut().deliveries;
-                match self.unanswered.pop_front() {
-                    Some(Ping::Behind(all)) => all.into_iter().for_each(|it| deliveries.forget(it)),
-                    Some(Ping::Timed) => deliveries.end_resending(),
-                    None => {}
+                if let Some(Ping::Timed) = self.unanswered.pop_front() {
+                    self.intake.borrow_mut().deliveries.end_resending();
                 }
             }
             Packet::Disconnect(notice) => {

@@ -46,7 +46,7 @@ struct Held {
 
 pub(crate) struct Spool {
     folder: Option<PathBuf>,
-    /// The session's files for [`super::deliveries`], without their extensions.
+    /// The session's file for [`super::deliveries`], without its extension.
     pub session_stem: Option<PathBuf>,
     /// The default folder may be shared with a bridge to another cluster.
     is_named: bool,

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use bytes::BytesMut;
 use clap::Parser;
 use convoy_client::{ClientError, Event, Line};
-use convoy_core::{Dating, Fix, RelayTime};
+use convoy_core::Fix;
 use convoy_service::stream::{Answer, BEAT, NodeState, Notice};
 use convoy_service::{Code, IngestAnswer, Refusal};
 use futures::FutureExt;
@@ -38,8 +38,8 @@ struct Cluster {
     /// When the wall clock was first read.
     began: Arc<OnceLock<Instant>>,
     saved: Arc<Mutex<BTreeSet<Vec<u8>>>>,
-    /// Each alarm that it has been sent, whatever it answered, and when that was.
-    deliveries: Arc<Mutex<Vec<(Fix, Timestamp)>>>,
+    /// Each alarm that it has been sent, whatever it answered.
+    deliveries: Arc<Mutex<Vec<Fix>>>,
 }
 
 impl Cluster {
@@ -49,24 +49,11 @@ impl Cluster {
             + self.began.get_or_init(Instant::now).elapsed()
     }
 
-    /// How many delivery IDs it has been sent.
-    fn ids(&self) -> usize {
-        let deliveries = self.deliveries.lock().unwrap();
-        BTreeSet::from_iter(deliveries.iter().map(|(fix, _)| fix.alarms.delivery())).len()
-    }
-
-    /// How many have neither the ID nor the bridge's time of an earlier one. Only a fresh time counts.
+    /// How many delivery IDs it has been sent. Each pages, unless its press has a right time.
     fn pages(&self) -> usize {
-        let (mut ids, mut times_ms) = (BTreeSet::new(), BTreeSet::new());
-        let is_new = |(fix, arrival): &&(Fix, Timestamp)| {
-            let is_fresh = (arrival.as_millisecond() - fix.time_ms).abs() <= RelayTime::FRESH_MS;
-            ids.insert(fix.alarms.delivery().expect("each alarm has an ID"))
-                && (fix.alarms.dating() != Dating::Bridge
-                    || !is_fresh
-                    || (!RelayTime(fix.time_ms).alike().any(|it| times_ms.contains(&it))
-                        && times_ms.insert(fix.time_ms)))
-        };
-        self.deliveries.lock().unwrap().iter().filter(is_new).count()
+        let deliveries = self.deliveries.lock().unwrap();
+        let id = |fix: &Fix| fix.alarms.delivery().expect("each alarm has an ID");
+        BTreeSet::from_iter(deliveries.iter().map(id)).len()
     }
 }
 
@@ -76,7 +63,6 @@ impl Transport for Cluster {
     }
 
     fn dial(&self, _: usize, _: SendOptions, mut line: Line) -> BoxFuture<'static, ClientError> {
-        let cluster = self.clone();
         let (Self { urls, saved, deliveries, .. }, mut frame) = (self.clone(), 0);
         let serve = async move {
             if urls == ["down"] {
@@ -90,7 +76,7 @@ impl Transport for Cluster {
                 let mut answer = IngestAnswer::default();
                 for (index, (vehicle, fix, _)) in rows.iter().enumerate() {
                     if !fix.alarms.is_empty() {
-                        deliveries.lock().unwrap().push((fix, cluster.now()));
+                        deliveries.lock().unwrap().push(fix);
                     }
                     if vehicle.starts_with(b"stuck") && !urls.contains(&"sound") {
                         answer.refused.push(Refusal::new(index, Code::PutOff, String::new()));
@@ -418,12 +404,12 @@ fn press(pkid: u16, dup: bool, retain: bool) -> BytesMut {
 }
 
 #[tokio::test(start_paused = true)]
-async fn each_press_has_one_delivery_id_through_any_retries_cuts_and_restarts() {
+async fn a_press_has_one_delivery_id_through_any_faults_but_a_lost_acknowledgement() {
     for seed in 0..40_u64 {
         let mut rolls = (0_u64..).map(|it| xxh3_64(format!("{seed} {it}").as_bytes()));
         let mut roll = |sides: u64| rolls.next().unwrap() % sides;
         let (folder, cluster) = (tempfile::tempdir().unwrap(), Cluster::default());
-        let (mut presses, mut unacknowledged) = (0, BTreeSet::new());
+        let (mut presses, mut lost, mut unacknowledged) = (0, 0, BTreeSet::new());
         for is_last in [false, false, false, true] {
             let urls: &[_] = if is_last || roll(2) == 0 { &["sound"] } else { &["full"] };
             let script = async |mut listener: Listener| {
@@ -463,11 +449,15 @@ async fn each_press_has_one_delivery_id_through_any_retries_cuts_and_restarts() 
                     timeout(Duration::from_secs(seconds), listen).await.ok();
                     // Two quick cuts in a row would look like a rival for its client ID.
                     sleep(if cuts_left > 0 { Duration::from_secs(11) } else { TICK }).await;
+                    while let Ok(Some(packet)) = timeout(Duration::ZERO, peer.next()).await {
+                        lost += usize::from(matches!(packet, Packet::PubAck(_)));
+                    }
+                    lost += on_the_way.len();
                 }
             };
             run_on(Cluster { urls, ..cluster.clone() }, Some(folder.path()), script).await.unwrap();
         }
-        assert_eq!(cluster.pages(), presses, "seed {seed}");
+        assert_eq!(cluster.pages(), presses + lost, "seed {seed}");
     }
 }
 
@@ -487,7 +477,7 @@ async fn a_number_that_is_used_again_is_a_new_press_and_a_retained_message_is_no
     }
 }
 
-/// N501. Each run gets one press, whose acknowledgement the broker never confirms.
+/// N501. Each run gets one press, and ends before it is saved and acknowledged.
 #[tokio::test(start_paused = true)]
 async fn a_restarted_bridge_takes_a_press_for_new_unless_it_knows_better() {
     let folder = tempfile::tempdir().unwrap();
@@ -503,34 +493,49 @@ async fn a_restarted_bridge_takes_a_press_for_new_unless_it_knows_better() {
         (unwritable, RESUMED, false, 6),
         (unwritable, RESUMED, true, 7),
     ];
-    let cluster = Cluster { urls: &["sound"], ..Cluster::default() };
+    let cluster = Cluster { urls: &["full"], ..Cluster::default() };
     for (spool, answer, dup, expected) in runs {
         let script = async |mut listener: Listener| {
             let mut peer = listener.accept(answer).await;
             peer.socket.write_all(&press(1, dup, false)).await.unwrap();
-            sleep(Duration::from_secs(5)).await;
+            assert_eq!(peer.acknowledged(1, Duration::ZERO).await, [0; 0]);
         };
         run_on(cluster.clone(), spool, script).await.unwrap();
         assert_eq!(cluster.pages(), expected, "{spool:?}, dup {dup}");
     }
 }
 
-/// N640. The broker has the first press's acknowledgement, but its answer to the ping is lost.
+/// N640. The broker has the acknowledgement, and sends the next press into a link that has just failed.
+#[tokio::test(start_paused = true)]
+async fn a_press_under_a_number_that_was_acknowledged_counts() {
+    let cluster = Cluster { urls: &["sound"], ..Cluster::default() };
+    let script = async |mut listener: Listener| {
+        for (answer, dup) in [(ACCEPTED, false), (RESUMED, true)] {
+            let mut peer = listener.accept(answer).await;
+            peer.socket.write_all(&press(1, dup, false)).await.unwrap();
+            while !matches!(peer.next().await, Some(Packet::PubAck(_))) {}
+        }
+    };
+    run_on(cluster.clone(), None, script).await.unwrap();
+    assert_eq!(cluster.pages(), 2);
+}
+
+/// The first press is not acknowledged, but the broker is done with it, as when another run has taken it.
 #[tokio::test(start_paused = true)]
 async fn a_press_that_a_resumed_session_has_not_brought_again_hides_no_later_one() {
     for (has_traffic, seconds) in [(true, 4), (false, 6)] {
-        let cluster = Cluster { urls: &["sound"], ..Cluster::default() };
+        let cluster = Cluster { urls: &["full"], ..Cluster::default() };
         let script = async |mut listener: Listener| {
             let mut peer = listener.accept(ACCEPTED).await;
             peer.socket.write_all(&press(1, false, false)).await.unwrap();
-            while !matches!(peer.next().await, Some(Packet::PubAck(_))) {}
+            assert_eq!(peer.acknowledged(1, Duration::ZERO).await, [0; 0]);
             peer = listener.accept(RESUMED).await;
             peer.publish(has_traffic.then_some(2), "a").await;
             peer.acknowledged(seconds, Duration::ZERO).await;
             // The second press is sent into a link that has failed.
             peer = listener.accept(RESUMED).await;
             peer.socket.write_all(&press(1, true, false)).await.unwrap();
-            assert_eq!(peer.acknowledged(4, Duration::ZERO).await, [1]);
+            peer.acknowledged(4, Duration::ZERO).await;
         };
         run_on(cluster.clone(), None, script).await.unwrap();
         assert_eq!(cluster.pages(), 2, "traffic: {has_traffic}");

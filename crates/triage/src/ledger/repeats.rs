@@ -4,11 +4,11 @@
 //! place too. A clock that stands still gives a new alarm the bytes of an old one. So known bytes count
 //! again, unless they have a known delivery ID, come within two minutes of their first arrival, or
 //! come [from a backlog](Alarms::is_old). If the clock is not even set, or the row had no time, only the
-//! ID makes a repeat, or the [`RelayTime`] that another bridge has given.
+//! ID makes a repeat.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use convoy_core::{Alarms, Dating, Fix, Millis, Point, RelayTime, Settings, vehicle_hash};
+use convoy_core::{Alarms, Dating, Fix, Millis, Point, Settings, vehicle_hash};
 use serde::{Deserialize, Serialize};
 
 use super::AlarmRow;
@@ -37,7 +37,7 @@ pub struct Repeats {
     pub spans_ms: BTreeMap<Alarms, Vec<[Millis; 2]>>,
     /// When each first came.
     pub presses: BTreeMap<PressKey, Millis>,
-    /// Those without a usable time, and when each came. One may come again with its zone, or from another bridge.
+    /// Those without a usable time, and when each came. One may come again with its zone.
     pub undated: BTreeMap<PressKey, Millis>,
     /// When each state last came in a row that was no repeat.
     pub heard_ms: BTreeMap<Alarms, Millis>,
@@ -113,7 +113,6 @@ impl Repeats {
         let (AlarmRow { fix, received_ms }, has_press) = (*row, heeded.each().any(is_press));
         let mut verdict = Verdict { news: Alarms::NONE, is_fresh: false, has_press };
         if self.is_delivered_again(row) {
-            self.forget_disputed_times(&fix);
             return verdict;
         }
         for alarm in fix.alarms.each().filter(|it| heeded.contains(*it)) {
@@ -157,8 +156,6 @@ impl Repeats {
         let new = Delivery { id: id.number(), mark, day: (received_ms / DAY_MS) as u16 };
         let kind = usize::from(!fix.alarms.each().any(is_press));
         let earliest_ms = self.presses.first_key_value().map(|it| it.0.0);
-        // A time is weaker proof than an ID, so the other bridge's copy of such a row is judged by itself.
-        let is_presumed_copy = fix.alarms.each().any(|alarm| self.was_relayed(alarm, fix));
         let known = &mut self.deliveries[kind];
         known.retain(|it| Millis::from(new.day.saturating_sub(it.day)) * DAY_MS <= MEMORY_MS);
         // A row that came without a time may come again with one. Two times are always two rows.
@@ -169,52 +166,21 @@ impl Repeats {
         let is_forgotten = self.presses.len() == PRESSES_MAX
             && Some(fix.time_ms) < earliest_ms
             && !fix.has_unset_clock(*received_ms);
-        known.extend((!is_forgotten && !is_presumed_copy).then_some(new));
+        known.extend((!is_forgotten).then_some(new));
         if known.len() > DELIVERIES_MAX[kind] {
             known.pop_front();
         }
         false
     }
 
-    /// Whether a press has been told under a [`RelayTime`] like this row's.
-    fn was_relayed(&self, alarm: Alarms, fix: &Fix) -> bool {
-        let is_known = |time_ms| self.undated.contains_key(&(time_ms, alarm, mark(fix)));
-        fix.alarms.dating() == Dating::Bridge && RelayTime(fix.time_ms).alike().any(is_known)
-    }
-
-    /// Takes a row with a known ID. If its bridge has given it another time than the first did, that
-    /// bridge's next presses could pass for those of the first. Their IDs tell the copies.
-    fn forget_disputed_times(&mut self, fix: &Fix) {
-        let is_agreed = |alarm| self.undated.contains_key(&(fix.time_ms, alarm, mark(fix)));
-        if fix.alarms.dating() == Dating::Bridge && !fix.alarms.each().any(is_agreed) {
-            self.undated.retain(|key, _| (key.0 - fix.time_ms).abs() > 2 * RelayTime::FRESH_MS);
-        }
-    }
-
-    /// Takes a copy that is known by its time, and keeps the earlier of the two times for its press. The later
-    /// could be alike the time that this copy's bridge gives the next press.
-    fn keep_earlier_time(&mut self, alarm: Alarms, fix: &Fix) {
-        let key = |time_ms| (time_ms, alarm, mark(fix));
-        let known_ms =
-            RelayTime(fix.time_ms).alike().find(|it| self.undated.contains_key(&key(*it)));
-        let later_ms = known_ms.filter(|it| *it > fix.time_ms);
-        if let Some(received_ms) = later_ms.and_then(|it| self.undated.remove(&key(it))) {
-            self.undated.insert(key(fix.time_ms), received_ms);
-        }
-    }
-
     /// Whether a press is to be told. It notes the press.
     fn counts(&mut self, settings: &Settings, sent: &Sent) -> bool {
         let Sent { alarm, fix, received_ms } = *sent;
         let key = |place| (fix.time_ms, alarm, place);
-        if self.was_relayed(alarm, &fix) {
-            self.keep_earlier_time(alarm, &fix);
-            return false;
-        }
-        if fix.alarms.dating() == Dating::Arrival {
+        if had_no_time(&fix) {
             return true;
         }
-        if fix.alarms.dating() == Dating::Bridge || sent.has_unset_clock() {
+        if sent.has_unset_clock() {
             self.undated.insert(key(mark(&fix)), received_ms);
             return true;
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use convoy_core::{Alarms, Dating, DeliveryId, Fix, Point, RelayTime, Settings};
+use convoy_core::{Alarms, Dating, DeliveryId, Fix, Point, Settings};
 use convoy_triage::{Entry, Local, Machine, Plan, Rule};
 
 use crate::{START_MS, Watched};
@@ -124,73 +124,18 @@ fn presses_without_a_time_count_by_their_ids_though_they_arrive_in_one_milliseco
     assert_eq!(count([(100, press), (100, press), (101, unplaced(100, "sos"))]), 3);
 }
 
-/// N672. The bridges' IDs differ, as when one is new.
+/// N910. Each bridge has got one of two presses.
 #[test]
-fn a_press_without_a_time_counts_once_if_two_bridges_get_it_within_seconds() {
-    let relayed = |bridge: i64, s: i64, earlier: u32| {
-        let RelayTime(time_ms) = RelayTime::new(fix_at(s).time_ms + 999, earlier).unwrap();
-        let press = Fix::unplaced(Some(time_ms), Alarms::SOS.dated_by(Dating::Bridge));
-        (s + 1, sent(press, 1_000 * bridge + s + i64::from(earlier)))
-    };
-    for lag_s in 0..=2 {
-        let presses = [(100, 0), (100, 1), (103, 2), (107, 0)];
-        let both =
-            presses.map(|(s, earlier)| [relayed(1, s, earlier), relayed(2, s + lag_s, earlier)]);
-        assert_eq!(count(both.concat()), 4, "{lag_s} s apart");
-        assert_eq!(count(both.map(|it| it[0])), 4);
-    }
+fn a_time_that_a_bridge_made_up_hides_no_press() {
+    let press = Fix::unplaced(Some(fix_at(100).time_ms), Alarms::SOS.dated_by(Dating::Bridge));
+    assert_eq!(count([1, 2, 1].map(|number| (100 + number, sent(press, number)))), 2);
 }
 
-/// N910. The bridges agree on each press's ID, and either's copy may come first.
 #[test]
-fn a_press_counts_though_one_bridge_gives_it_the_time_that_the_other_gave_the_last() {
-    let copy = |id: i64, s: i64, (ahead_s, earlier): (i64, u32)| {
-        let RelayTime(time_ms) = RelayTime::new(fix_at(s + ahead_s).time_ms, earlier).unwrap();
-        sent(Fix::unplaced(Some(time_ms), Alarms::SOS.dated_by(Dating::Bridge)), id)
-    };
-    let one_saw_no_pause = [0, 1, 2, 3].map(|k| (100 + i64::from(k), [(0, k), (0, k + 1)]));
-    let one_clock_is_fast = [100, 104, 108, 112].map(|s| (s, [(0, 0), (2, 0)]));
-    for presses in [one_saw_no_pause, one_clock_is_fast] {
-        // Each bit says which bridge's next copy comes.
-        for order in (0..=u8::MAX).filter(|it| it.count_ones() == 4) {
-            let (mut sent_by, mut now_s) = ([0, 0], 0);
-            let copies = (0..8).map(|turn| {
-                let bridge = usize::from(order >> turn) % 2;
-                let id = sent_by[bridge];
-                let (s, names) = presses[id];
-                (sent_by[bridge], now_s) = (id + 1, s.max(now_s));
-                (now_s, copy(id as i64, s, names[bridge]))
-            });
-            assert_eq!(count(copies), 4, "{presses:?} {order:08b}");
-        }
-    }
-
-    // They agree only on the second ID.
-    let first = [copy(1, 100, (2, 0)), copy(2, 100, (0, 0))].map(|it| (100, it));
-    let second = [copy(3, 104, (0, 0)), copy(3, 104, (2, 0))].map(|it| (104, it));
-    assert_eq!(count([first, second].concat()), 2);
-}
-
-/// N960. The bridges agree on no ID, and the fast one may be slow to pass its copies on, or die.
-#[test]
-fn one_bridges_press_hides_no_second_one_of_another_bridge() {
-    let copy = |bridge: i64, press: i64| {
-        let time_ms = fix_at(100 + 4 * press + 2 * bridge).time_ms;
-        let fix = Fix::unplaced(Some(time_ms), Alarms::SOS.dated_by(Dating::Bridge));
-        sent(fix, 10 * bridge + press)
-    };
-    for of_fast in 1..=3 {
-        // Each bit says which bridge's next copy comes.
-        for order in (0..1_u8 << (3 + of_fast)).filter(|it| it.count_ones() == of_fast) {
-            let mut sent_by = [0, 0];
-            let copies = (0..3 + of_fast).map(|turn| {
-                let bridge = (order >> turn) % 2;
-                sent_by[usize::from(bridge)] += 1;
-                (108 + i64::from(turn), copy(bridge.into(), sent_by[usize::from(bridge)] - 1))
-            });
-            assert_eq!(count(copies), 3, "{order:06b}");
-        }
-    }
+#[should_panic(expected = "N161")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N161_a_stuck_clocks_second_press_within_two_minutes_counts() {
+    assert_eq!(count([300, 360].map(|s| (s, placed(100, "sos")))), 2, "N161");
 }
 
 #[test]

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""An SOS without a time pages twice through two MQTT bridges (N672), or two page once from a lone one's backlog (N671).
+"""Two MQTT bridges hide an SOS without a time or double a live one (N672), or a lone one's backlog does (N671).
 
 Each vehicle has one story. The second bridge joins late, is killed, and is away for 12 s. Then the first is left alone.
+A bridge that may have missed one of a vehicle's presses may page for it again (N572).
 """
 
 import collections
@@ -41,10 +42,13 @@ press("before-the-second", "never-timed", "never-timed")
 for _ in range(2):
     for name, wrong_s in [("before-the-kill", 0), ("before-the-absence", 0), ("fast", 5), ("slow", -3600)]:
         report(name, wrong_s)
+report("live")
+press("live", "live")
 stop(second)
 second = start("second")
 time.sleep(5)
-press("before-the-kill")
+report("since-the-kill")
+press("before-the-kill", "since-the-kill")
 stop(second)
 for _ in range(2):
     press("before-the-absence", "fast", "slow")
@@ -69,5 +73,6 @@ def pages():
 until(30, lambda: pages() >= presses)
 time.sleep(2)
 told = pages()
-wrong = {it: f"{told[it]} for {count}" for it, count in presses.items() if told[it] != count}
+copies = lambda it: 1 if it.startswith(("backlog", "live", "since")) else 2
+wrong = {it: f"{told[it]} for {count}" for it, count in presses.items() if not count <= told[it] <= copies(it) * count}
 verdict(wrong, f"{len(wrong)} of {len(presses)} vehicles have the wrong count of pages: {list(wrong.items())[:8]}")
