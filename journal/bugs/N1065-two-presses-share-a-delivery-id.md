@@ -10,6 +10,7 @@ With 21 bits and 256 remembered presses, that also hid about one press in 8,000 
 **Fix.** The ledger compares the tracker's time too, if the row has one. The manual has the bit that every release has read, and that convoy's own senders write.
 A delivery that an earlier release stored has no time, and is compared as before for its eight days.
 
-**Cost.** A sender that gives its retry a new time pages twice. So does a Kafka bridge that reads a press with an unset clock and no position again, minutes later, and gives it the broker's time.
+**Cost.** A sender that gives its retry a new time pages twice.
+A Kafka bridge gives the broker's time to an old row without a usable one, so such a row is also noted without its time. The ledger keeps twice as many deliveries for that.
 
 **Tests.** `presses_with_different_times_count_*` in `triage/tests/corpus/alarms.rs`, which failed first. `a_binary_row_has_its_delivery_id_where_the_manual_says` takes its bits from the page.

@@ -22,8 +22,8 @@ pub const MEMORY_MS: Millis = 8 * DAY_MS;
 const SPANS_MAX: usize = 256;
 /// Earlier presses are known by their times alone.
 const PRESSES_MAX: usize = 256;
-/// Of rows with a press, and of the others. A state that lasts has a row in every report.
-const DELIVERIES_MAX: [usize; 2] = [PRESSES_MAX, 16];
+/// Of rows with a press, and of the others. A state that lasts has a row in every report. A row may take two.
+const DELIVERIES_MAX: [usize; 2] = [2 * PRESSES_MAX, 32];
 /// By how many quarters of an hour a zone may be ahead of UTC.
 const ZONE_QUARTERS: std::ops::RangeInclusive<i64> = -48..=56;
 
@@ -48,7 +48,7 @@ pub struct Repeats {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delivery {
     id: u32,
-    /// The [`dated_mark`] of its row. If that had no time, it is the [`mark`], since each copy is dated by its arrival.
+    /// The [`dated_mark`] of its row, or only the [`mark`] if a copy may have another time.
     mark: Option<u32>,
     day: u16,
 }
@@ -151,25 +151,29 @@ impl Repeats {
     /// Whether a row's delivery ID has come before. It notes a new one.
     fn is_delivered_again(&mut self, AlarmRow { fix, received_ms }: &AlarmRow) -> bool {
         let Some(id) = fix.alarms.delivery() else { return false };
-        let undated = mark(fix);
-        let mark = if had_no_time(fix) { undated } else { Some(dated_mark(fix)) };
-        let new = Delivery { id: id.number(), mark, day: (received_ms / DAY_MS) as u16 };
+        let (undated, dated) = (mark(fix), Some(dated_mark(fix)));
+        // Two times are two rows. But a row with no usable time may come again with one, as from a Kafka bridge.
+        let (sought, noted): (&[_], &[_]) = match fix.has_unset_clock(*received_ms) {
+            _ if had_no_time(fix) => (&[undated], &[undated]),
+            true => (&[dated], &[dated, undated]),
+            false => (&[dated, undated], &[dated]),
+        };
+        let (id, day) = (id.number(), (received_ms / DAY_MS) as u16);
         let kind = usize::from(!fix.alarms.each().any(is_press));
         let earliest_ms = self.presses.first_key_value().map(|it| it.0.0);
         let known = &mut self.deliveries[kind];
-        known.retain(|it| Millis::from(new.day.saturating_sub(it.day)) * DAY_MS <= MEMORY_MS);
-        // A row that came without a time may come again with one. Two times are always two rows.
-        if known.iter().any(|it| it.id == new.id && [new.mark, undated].contains(&it.mark)) {
+        known.retain(|it| Millis::from(day.saturating_sub(it.day)) * DAY_MS <= MEMORY_MS);
+        if known.iter().any(|it| it.id == id && sought.contains(&it.mark)) {
             return true;
         }
         // A long replay's first presses are known by their times, and must not push out the IDs of its last.
         let is_forgotten = self.presses.len() == PRESSES_MAX
             && Some(fix.time_ms) < earliest_ms
             && !fix.has_unset_clock(*received_ms);
-        known.extend((!is_forgotten).then_some(new));
-        if known.len() > DELIVERIES_MAX[kind] {
-            known.pop_front();
+        if !is_forgotten {
+            known.extend(noted.iter().map(|&mark| Delivery { id, mark, day }));
         }
+        known.drain(..known.len().saturating_sub(DELIVERIES_MAX[kind]));
         false
     }
 

@@ -111,9 +111,11 @@ fn presses_with_different_times_count_though_they_share_an_id_and_a_place() {
 
 /// A Kafka bridge that reads a record again, minutes later, gives it the broker's time.
 #[test]
-fn a_press_without_a_time_is_known_by_its_id_if_it_comes_again_with_one() {
+fn a_press_without_a_usable_time_is_known_by_its_id_if_it_comes_again_with_one() {
     let press = Fix::unplaced(Some(fix_at(100).time_ms), Alarms::SOS.dated_by(Dating::Arrival));
     assert_eq!(count([(100, sent(press, 1)), (400, sent(unplaced(99, "sos"), 1))]), 1);
+    let unset = Fix { time_ms: 946_684_800_000, ..placed(99, "sos") };
+    assert_eq!(count([(100, sent(unset, 1)), (400, sent(placed(99, "sos"), 1))]), 1);
 }
 
 /// N671.

@@ -123,6 +123,13 @@ async fn bridges_that_follow_each_other_page_for_every_press_without_a_time() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_tracker_that_repeats_two_old_fixes_has_no_press_hidden_by_a_new_session() {
+    let press = |s| [(s, row(Some(1), "")), (s, row(Some(2), "")), (s, row(None, "sos"))];
+    let (traffic, runs) = ([press(30), press(90)].concat(), [10..60, 60..120]);
+    assert_eq!(pages([&runs[..1], &runs[1..]], &traffic).await, 2);
+}
+
 /// Only the first bridge sees the first press, and only the second sees the other.
 #[tokio::test(start_paused = true)]
 async fn a_bridge_that_may_have_missed_a_press_hides_none() {
