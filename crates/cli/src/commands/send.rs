@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use convoy_client::{ClientError, Clock, ConnectArgs, Rows, SendOptions, SendTally, Sender};
 use convoy_core::time::rfc3339;
-use convoy_core::{Alarms, Fix, FixBatch, Millis, Settings, Vehicle};
+use convoy_core::{Fix, FixBatch, Millis, Settings, Vehicle};
 use convoy_detect::track::is_possible;
 use convoy_formats::{Census, ReadOptions, Replay, file};
 use convoy_service::Charter;
@@ -123,38 +123,29 @@ async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static
 /// What tells a file from others, so that its alarms are not raised again if it is sent again. A pipe has
 /// nothing of the kind. A short file may be written anew for each press of a tracker whose clock stands
 /// still, so it is known by its time too.
-fn fingerprint(path: &Path) -> Option<Vec<u8>> {
+fn fingerprint(path: &Path) -> Option<u64> {
     let about = path.metadata().ok().filter(|it| it.is_file() && path != Path::new("-"))?;
     let mut start = Vec::new();
     File::open(path).ok()?.take(FINGERPRINT_BYTES).read_to_end(&mut start).ok()?;
     let written = about.modified().ok().filter(|_| about.len() < FINGERPRINT_BYTES);
-    Some(format!("{:x} {written:?}", convoy_core::vehicle_hash(&start)).into())
-}
-
-/// Gives alarms their IDs, by their order in a file.
-fn numbering(fingerprint: Option<Vec<u8>>) -> impl FnMut(&Fix) -> Alarms {
-    let mut count = 0;
-    move |fix| {
-        count += 1;
-        fingerprint.as_ref().map_or(fix.alarms, |it| fix.alarms_sent_by(it, count))
-    }
+    start.extend(format!("{written:?}").bytes());
+    Some(convoy_core::vehicle_hash(&start))
 }
 
 async fn as_it_is(args: &Args, sender: &Sender) -> anyhow::Result<()> {
     let path = args.file.clone();
     let options = ReadOptions { no_received: true, keeps_unplaced: true, ..args.read.clone() };
     let mut reader = off_thread(move || file::open_live(&path, &options)).await?;
+    if let Some(fingerprint) = fingerprint(&args.file) {
+        reader = reader.numbered(fingerprint);
+    }
     let mut census = Census::default();
-    // Each has its own count, since how the two interleave depends on how the file is cut.
-    let fingerprint = fingerprint(&args.file);
-    let [mut of_good_row, mut of_refused_row] = [b"good", b"bad "]
-        .map(|kind| numbering(fingerprint.as_ref().map(|it| [&it[..], kind].concat())));
     let (mut told_at, mut told_refused) = (Instant::now(), 0);
     loop {
         let chunk;
         (chunk, reader) = off_thread(move || (reader.next(), reader)).await;
         let (mut unplaced, is_last) = (reader.take_unplaced(), chunk.is_none());
-        let (mut chunk, read) = match chunk.transpose() {
+        let (chunk, read) = match chunk.transpose() {
             Ok(chunk) => (chunk.unwrap_or_default(), Ok(())),
             Err(error) => (Default::default(), Err(error)),
         };
@@ -165,10 +156,8 @@ async fn as_it_is(args: &Args, sender: &Sender) -> anyhow::Result<()> {
         }
         if !chunk.fixes.is_empty() {
             census.add(std::slice::from_ref(&chunk));
-            chunk.fixes.change_alarms(|_, _, fix| of_good_row(fix));
             sender.send_winners_first(chunk.fixes).await?;
         }
-        unplaced.iter_mut().for_each(|(_, fix)| fix.alarms = of_refused_row(fix));
         // A log whose times cannot be read may be of any age.
         if read.is_err() && (unplaced.len() as u64) < reader.tally().refused() {
             unplaced.retain(|(_, fix)| fix.time_ms >= convoy_formats::UNDATED_UNTIL_MS);

@@ -3,6 +3,7 @@
 //! The format follows from the content, not the name, so standard input works like any file.
 
 mod live;
+mod numbering;
 mod parquet;
 mod source;
 mod text;
@@ -13,6 +14,7 @@ use std::path::Path;
 use convoy_core::{Fix, ReceivedBatch, Vehicle};
 
 use self::live::Live;
+use self::numbering::Numbering;
 use self::parquet::ParquetFile;
 use self::source::{Content, Source};
 use self::text::TextFile;
@@ -50,6 +52,7 @@ pub struct Reader {
     ended: bool,
     is_live: bool,
     keeps_unplaced: bool,
+    numbering: Option<Numbering>,
 }
 
 /// Opens a file, or standard input for `-`. On a terminal, a long read shows its progress.
@@ -97,7 +100,13 @@ impl Reader {
             ended: false,
             is_live: false,
             keeps_unplaced: false,
+            numbering: None,
         }
+    }
+
+    /// Has it give each alarm a delivery ID, from the file's `fingerprint` and its rows up to that alarm.
+    pub fn numbered(self, fingerprint: u64) -> Self {
+        Self { numbering: Some(Numbering(fingerprint)), ..self }
     }
 
     /// The rows read so far.
@@ -126,7 +135,10 @@ impl Reader {
         let runs = self.table.read()?;
         self.ended = runs.is_empty();
         let unit = self.table.unit();
-        for rows in runs {
+        for mut rows in runs {
+            if let Some(numbering) = &mut self.numbering {
+                numbering.stamp(&mut rows);
+            }
             for row in rows.refused {
                 self.misread += u64::from(row.fault.cause.is_of_column());
                 let place = self.places_read + row.place + 1;

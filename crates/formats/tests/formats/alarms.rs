@@ -469,3 +469,28 @@ fn a_binary_row_has_its_delivery_id_where_the_manual_says() {
         assert_eq!(sent.delivery().map(|it| it.number()), Some(id));
     }
 }
+
+#[test]
+fn an_alarm_keeps_its_id_when_its_file_grows_and_has_another_after_other_rows() {
+    let folder = tempfile::tempdir().unwrap();
+    let ids = |rows: usize, last_lon: u8, tail: &str| {
+        let row =
+            |it| format!("v{it},1780300800,50,{},\n", if it + 1 == rows { last_lon } else { 8 });
+        let presses = "t,,,,sos\nt,1780300800,50,8,sos\nt,,,,sos\nt,1780300800,50,8,sos\n";
+        let (others, path) = (String::from_iter((0..rows).map(row)), folder.path().join("a.csv"));
+        std::fs::write(&path, format!("vehicle,time,lat,lon,alarm\n{others}{presses}{tail}"))
+            .unwrap();
+        let options = ReadOptions { keeps_unplaced: true, ..Default::default() };
+        let mut reader = convoy_formats::file::open(&path, &options).unwrap().numbered(7);
+        let mut ids = Vec::new();
+        for batch in reader.by_ref() {
+            ids.extend(batch.unwrap().fixes.iter().filter_map(|it| it.1.alarms.delivery()));
+        }
+        ids.extend(reader.take_unplaced().iter().filter_map(|it| it.1.alarms.delivery()));
+        ids
+    };
+    let first = ids(100_000, 8, "");
+    assert_eq!(ids(100_000, 8, &"w,1780300801,50,8,\n".repeat(100_000)), first);
+    let all = [first, ids(100_000, 9, ""), ids(100_001, 8, "")].concat();
+    assert_eq!(std::collections::BTreeSet::from_iter(all).len(), 12);
+}
