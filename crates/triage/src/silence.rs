@@ -22,9 +22,8 @@ use crate::{IncidentId, Reason, SilenceEnd, Subject, motion};
 pub const OPEN_MS_MAX: Millis = 6 * 3_600_000;
 /// Fixes are kept for this long before the last, to tell the speed from.
 const KEPT_MS: Millis = 30_000;
-/// Those in an outage get this much longer to report again, and so many of the rest are raised in a slice.
+/// Those in an outage get this much longer to report again.
 const OUTAGE_WAIT_MS: Millis = 300_000;
-const OUTAGE_RAISED_MAX: usize = 100;
 
 /// Whether the cluster was taking fixes in the time before a slice's close.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -363,10 +362,8 @@ impl State {
                 && !round.hearing.undecided.contains(*vehicle)
                 && !(is_back && self.excuses(&round.settings, watch))
         });
-        let mut due = Vec::from_iter(due.map(|(id, it)| (id.clone(), it.clone())));
-        due.sort_by_key(|(_, watch)| watch.heard_ms());
+        let due = Vec::from_iter(due.map(|(id, it)| (id.clone(), it.clone())));
         let overdue_ms = round.end_ms() - round.settings.gap_ms_max - OUTAGE_WAIT_MS;
-        let mut released = 0;
         for (vehicle, mut watch) in due {
             let last = watch.last().expect("a watch has a fix");
             let mut given = with_speeds.get(&vehicle).into_iter().flatten();
@@ -375,10 +372,8 @@ impl State {
             // One wild last fix looks the same as setting off, unless the tracker gives its speed.
             let may_have_set_off = with_speed.is_none() && last_leg::may_drive(watch.track());
             let is_silent = watch.was_driving() || may_have_set_off;
-            let waits =
-                watch.is_held && (last.time_ms >= overdue_ms || released >= OUTAGE_RAISED_MAX);
+            let waits = watch.is_held && last.time_ms >= overdue_ms;
             if is_silent && !waits {
-                released += usize::from(watch.is_held);
                 self.raise_silence(round, &vehicle, &watch, last);
             }
             watch.is_judged = !(is_silent && waits);

@@ -14,8 +14,10 @@ use crate::state::State;
 
 /// The rest wait for a later slice.
 pub const INQUIRIES_MAX: usize = 16;
-/// So many trackers that repeat a position are examined in a slice, from so long before.
-const REPEATERS_MAX: usize = 256;
+/// The tracks of trackers that repeat a position are read up to this length in all, in a slice. Every ordinary stop
+/// of such a tracker needs three minutes of it, once.
+const REPEATS_MS_MAX: Millis = 256 * LOOK_BACK_MS;
+/// Each is read from so long before its first repeat.
 const BEFORE_REPEATS_MS: Millis = 100_000;
 
 pub enum Inquiry {
@@ -34,12 +36,16 @@ pub enum Inquiry {
 impl Round {
     pub(super) fn inquire_into_repeats(&mut self) {
         let mut all = std::mem::take(&mut self.patrol.repeaters);
-        all.sort();
-        let latest = all.split_off(all.len().saturating_sub(REPEATERS_MAX));
-        let Some((first_ms, _)) = latest.first() else { return };
-        let times_ms =
-            (first_ms - BEFORE_REPEATS_MS).max(self.end_ms() - LOOK_BACK_MS)..self.end_ms();
-        let vehicles = latest.into_iter().map(|it| it.1).collect();
+        // The latest need the shortest read, and one old one must not lengthen all of theirs.
+        all.sort_by(|a, b| b.cmp(a));
+        let span_ms =
+            |first_ms: Millis| (self.end_ms() - first_ms + BEFORE_REPEATS_MS).min(LOOK_BACK_MS);
+        let fitting =
+            (1..).zip(&all).take_while(|(count, it)| count * span_ms(it.0) <= REPEATS_MS_MAX);
+        all.truncate(fitting.count());
+        let Some((first_ms, _)) = all.last() else { return };
+        let times_ms = self.end_ms() - span_ms(*first_ms)..self.end_ms();
+        let vehicles = all.into_iter().map(|it| it.1).collect();
         let ask =
             Ask { slice: self.slice, times_ms, vehicles, with_speeds: true, ..Ask::default() };
         self.patrol.inquiries.push((Inquiry::Repeats, ask));

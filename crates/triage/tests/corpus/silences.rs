@@ -125,7 +125,7 @@ fn a_failure_of_the_feed_delays_its_silences_and_raises_only_those_that_last() {
         |number| (format!("v{number}"), if number < 250 { &gone as _ } else { &back as _ });
     let found = raised(&play(&[(0..300).map(vehicle).collect()], |_| Intake::Open));
     let slices = found.chunk_by(|a, b| a.2 == b.2).map(|it| (it[0].2, it.len()));
-    assert_eq!(Vec::from_iter(slices), [(46, 100), (47, 100), (48, 50)]);
+    assert_eq!(Vec::from_iter(slices), [(46, 250)]);
 }
 
 #[test]

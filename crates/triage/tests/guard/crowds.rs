@@ -106,3 +106,22 @@ fn thousands_of_parked_trucks_delay_a_lonely_one_by_under_a_minute() {
     assert!(beside.keys().eq(alone.keys()), "{beside:?}");
     assert!(alone.iter().all(|(id, slice)| beside[id] < slice + 6), "{beside:?} {alone:?}");
 }
+
+#[test]
+fn hundreds_of_stops_in_each_slice_hide_no_frozen_tracker() {
+    let mut fleet = Fleet::new(400, Orders::default());
+    // Each brakes gently, and its tracker holds the place. The truck's freezes with the first 600, and thaws after 100 s.
+    for number in 0..2_400 {
+        let (halt_s, north_m) = (200 + number / 600 * 10, 500 * number);
+        let marks = [(0, -10 * halt_s), (halt_s - 20, -100), (halt_s - 10, -25), (halt_s, 0)];
+        fleet.watch(&format!("van{number}"), &way(&marks.map(|(s, east_m)| (s, east_m, north_m))));
+    }
+    let fix = |s: i64| {
+        let held_s = if (192..=290).contains(&s) { 191 } else { s };
+        let point = place([20.0 * held_s as f64, -20_000.0]);
+        (Fix { speed_cms: Some(2_000), ..Fix::new(1_000 * s, point) }, 1_000 * s)
+    };
+    fleet.local.fixes.add(b"truck", (0..460).step_by(10).map(fix));
+    fleet.orders.colleagues.push("truck".into());
+    assert_eq!(fleet.raised(), [("truck".into(), 26)].into());
+}

@@ -229,6 +229,16 @@ fn an_outage_that_lasts_raises_each_truck_that_was_driving_once() {
 }
 
 #[test]
+fn an_outage_of_thousands_delays_each_silence_by_five_minutes_only() {
+    let mut random = StdRng::seed_from_u64(0);
+    let (trucks, victims, lasts_ms, rates_s) = (3_000, 2_000, 900_000, vec![10]);
+    let raised = Outage { trucks, victims, lasts_ms, rates_s, ..Outage::random(&mut random) }
+        .play(&mut random);
+    let slices = BTreeSet::from_iter(raised.iter().map(|it| it.1));
+    assert!(raised.len() > 1_400 && slices.iter().all(|it| (74..=76).contains(it)), "{slices:?}");
+}
+
+#[test]
 fn a_lone_jammed_truck_raises_its_silence_during_an_outage_elsewhere() {
     for seed in seeds() {
         let mut random = StdRng::seed_from_u64(seed);
