@@ -1,6 +1,6 @@
 //! One vehicle's row in the table of sleepers, and its packed form.
 
-use convoy_core::{Fix, Millis, Point, Slice};
+use convoy_core::{Fix, Millis, Point, Slice, rest};
 
 use super::packed_map::{put_number, take_number};
 
@@ -33,9 +33,8 @@ impl Entry {
     }
 }
 
-/// Adds the latest entry. If there are too many, the earlier one that held most briefly goes.
-pub fn push(entries: &mut Vec<Entry>, entry: Entry) {
-    entries.push(entry);
+/// If an entry has made one too many, the earlier one that held most briefly goes.
+pub fn trim(entries: &mut Vec<Entry>) {
     if entries.len() > ENTRIES_MAX {
         let held_ms =
             |index: &usize| entries[*index].until_ms.map(|it| it - entries[*index].from_ms);
@@ -60,6 +59,23 @@ impl Row {
     /// The time of its latest fix.
     pub fn heard_ms(&self) -> Option<Millis> {
         self.rests.iter().chain(&self.late).map(|entry| entry.last().time_ms).max()
+    }
+
+    /// Enters a late position that was received at an instant. It holds from then until a more recent one came.
+    pub fn hear_late(&mut self, fix: Fix, from_ms: Millis) {
+        let late = &mut self.late;
+        let overrules = |it: &Entry| rest::recency(&it.last()) >= rest::recency(&fix);
+        if late.iter().any(|it| it.from_ms <= from_ms && overrules(it)) {
+            return;
+        }
+        late.retain(|it| it.from_ms < from_ms || overrules(it));
+        let place = late.partition_point(|it| it.from_ms < from_ms);
+        if let Some(before) = late[..place].last_mut() {
+            before.until_ms = Some(before.until_ms.map_or(from_ms, |it| it.min(from_ms)));
+        }
+        let until_ms = late.get(place).map(|after| after.from_ms);
+        late.insert(place, Entry { fixes: vec![fix], from_ms, until_ms });
+        trim(late);
     }
 
     /// Retention goes by when a fix was received. Only for a late one is that far from its time.

@@ -104,7 +104,8 @@ impl Table {
                     let earlier = rests.iter().map(Entry::last).rfind(|it| it.time_ms < from_ms);
                     let fixes = rest::after(&settings, &track[..=index], earlier);
                     if !fixes.is_empty() {
-                        row::push(rests, Entry { fixes, from_ms: fix.time_ms, until_ms: None });
+                        rests.push(Entry { fixes, from_ms: fix.time_ms, until_ms: None });
+                        row::trim(rests);
                     }
                 }
             }
@@ -123,23 +124,14 @@ impl Table {
         });
     }
 
-    /// Takes a late position. They come in the order of the closes that they were received before.
+    /// Takes a late position. They may come in any order, since history is recalled while the log goes on.
     pub fn hear_late(&mut self, vehicle: &[u8], fix: Fix, received_ms: Millis, slice: Slice) {
         if fix.time_ms < self.erased_before_ms(vehicle) {
             return;
         }
         // No question tells apart two instants between the same closes.
         let from_ms = self.settings.close_of(self.settings.closed_at(received_ms));
-        self.edit(vehicle, slice, |Row { late, .. }| {
-            if late.last().is_some_and(|it| rest::recency(&it.last()) >= rest::recency(&fix)) {
-                return;
-            }
-            late.pop_if(|latest| latest.from_ms >= from_ms);
-            if let Some(latest) = late.last_mut() {
-                latest.until_ms = Some(from_ms);
-            }
-            row::push(late, Entry { fixes: vec![fix], from_ms, until_ms: None });
-        });
+        self.edit(vehicle, slice, |row| row.hear_late(fix, from_ms));
     }
 
     pub fn erase(&mut self, erasure: Erasure, slice: Slice) {

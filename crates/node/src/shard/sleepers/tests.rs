@@ -135,6 +135,24 @@ fn the_table_gives_what_the_whole_tracks_do_at_any_rate_lag_and_settings() {
 }
 
 #[test]
+fn late_positions_give_the_same_answers_in_whatever_order_they_are_entered() {
+    let (settings, mut random) = (Settings::default(), StdRng::seed_from_u64(1));
+    for _ in 0..2_000 {
+        let mut heard = Vec::from_iter((0..5).map(|_| {
+            let received_ms = settings.close_of(FIRST + random.random_range(0..6)) - 1;
+            (fix(settings.start_of(FIRST) - random.random_range(1..8) * 100_000), received_ms)
+        }));
+        let mut table = Table::new(settings);
+        heard.iter().for_each(|&(fix, at_ms)| table.hear_late(b"truck", fix, at_ms, FIRST));
+        for slice in (FIRST - 1..FIRST + 7).rev() {
+            heard.retain(|(_, received_ms)| *received_ms < settings.close_of(slice));
+            let owed = heard.iter().map(|it| it.0).max_by_key(rest::recency);
+            assert_eq!(table.look_up("truck", slice).1, owed, "{heard:?}");
+        }
+    }
+}
+
+#[test]
 fn a_rest_lasts_four_days_unless_retention_is_shorter() {
     let mut bench = Bench::new(Settings::default());
     bench.park(&["early"]);
