@@ -13,6 +13,7 @@ use convoy_core::Millis;
 use convoy_history::{Journal, JournalEntry, Note, Notes, Statement, Timeline};
 use convoy_net::Address;
 use convoy_replica::{Disk, GroupId};
+use convoy_service::Charter;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use object_store::path::Path;
@@ -24,13 +25,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::bucket::{ask, is_listed, require};
 use super::other_stores::OtherStore;
 use super::read::HEAD_START;
-use super::{History, HistoryNode};
-use crate::codec::{decode_stored, encode};
+use super::{History, HistoryNode, statement};
 use crate::rpc::{Call, Fault, Result, Tagged, unavailable};
 use crate::topology::{CONTROL, Standing};
 
 const ROOT: &str = "journal";
-const STATEMENT_VERSION: u8 = 1;
 /// An entry is an object of its own, and one order may revoke thousands of tokens.
 pub(super) const PUTS_AT_ONCE: usize = 64;
 /// How often each copy of the control log shows in the store that its cluster runs.
@@ -239,13 +238,15 @@ pub(super) struct Stored<'a> {
     pub(super) objects: &'a dyn ObjectStore,
     folder: Path,
     pub(super) own: Timeline,
+    charter: Arc<Charter>,
 }
 
 impl<'a> Stored<'a> {
     /// `None` on a node without a store.
     pub(super) fn of(node: &'a HistoryNode, group: GroupId) -> Result<Option<Self>> {
         let (folder, own) = (folder(node, group)?.into(), node.view()?.cluster);
-        Ok(node.env.remote.as_ref().map(|store| Self { objects: &*store.objects, folder, own }))
+        let (store, charter) = (node.env.remote.as_ref(), node.known_charter()?);
+        Ok(store.map(|store| Self { objects: &*store.objects, folder, own, charter }))
     }
 
     fn path(&self, timeline: Timeline, entry: JournalEntry) -> Path {
@@ -284,9 +285,8 @@ impl<'a> Stored<'a> {
         Ok(())
     }
 
-    pub(super) async fn state(&self, author: Timeline, statement: &Statement) -> Result<()> {
-        let content = encode(&(STATEMENT_VERSION, statement));
-        let bytes = [&xxh3_64(&content).to_le_bytes()[..], &content].concat();
+    pub(super) async fn state(&self, author: Timeline, statement: Statement) -> Result<()> {
+        let bytes = statement::store(statement, &self.charter);
         let path = self.path(author, JournalEntry::Statement);
         require(self.objects.put(&path, bytes.into())).await.map(drop)
     }
@@ -295,18 +295,16 @@ impl<'a> Stored<'a> {
     pub(super) async fn strike_names(&self, author: Timeline) -> Result<()> {
         match self.statement_of(author).await? {
             Some(Statement { keep_from_ms, catalog, lineage }) if !catalog.erasures.is_empty() => {
-                self.state(author, &Statement::new(keep_from_ms, catalog, lineage)).await
+                self.state(author, Statement::new(keep_from_ms, catalog, lineage)).await
             }
             _ => Ok(()),
         }
     }
 
-    /// A damaged statement explains nothing.
     pub(super) async fn statement_of(&self, author: Timeline) -> Result<Option<Statement>> {
-        let bytes = get(self.objects, &self.path(author, JournalEntry::Statement)).await?;
-        let parts = bytes.as_ref().and_then(|bytes| bytes.split_first_chunk());
-        let sound = parts.filter(|(sum, content)| u64::from_le_bytes(**sum) == xxh3_64(content));
-        Ok(sound.and_then(|(_, content)| decode_stored(STATEMENT_VERSION, content).ok()))
+        let path = self.path(author, JournalEntry::Statement);
+        let Some(bytes) = get(self.objects, &path).await? else { return Ok(None) };
+        statement::load(&bytes).map_err(|error| unavailable(format!("cannot read {path}: {error}")))
     }
 }
 

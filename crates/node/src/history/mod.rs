@@ -29,6 +29,7 @@ pub mod remote;
 mod resume;
 mod room;
 pub mod sifting;
+mod statement;
 pub mod takeover;
 pub mod upkeep;
 

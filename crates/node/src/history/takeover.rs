@@ -354,5 +354,5 @@ pub(super) async fn announce_deletion(
     }
     let keep_from_ms = expired_ms(node, history).await?;
     let statement = Statement::new(keep_from_ms, catalog.clone(), catalog.lineage.clone());
-    stored.state(stored.own, &statement).await
+    stored.state(stored.own, statement).await
 }
