@@ -3,6 +3,7 @@
 mod alarms;
 mod backup;
 mod bridge;
+mod dead_folders;
 mod demo;
 mod export;
 mod feeds;
