@@ -76,6 +76,27 @@ impl Fleet for Unfinished<'_> {
     }
 }
 
+/// A fleet in which up to ten vehicles have one hash, as IDs that were chosen for that do.
+struct Colliding<'a, F>(&'a F);
+
+impl<F: Fleet> Fleet for Colliding<'_, F> {
+    fn keys(&self) -> &[u32] {
+        self.0.keys()
+    }
+
+    fn segments(&self) -> &[Segment] {
+        self.0.segments()
+    }
+
+    fn vehicle(&self, at: usize) -> &[u8] {
+        self.0.vehicle(at).split_last().unwrap().1
+    }
+
+    fn view(&self, at: usize) -> Vec<Fix> {
+        self.0.view(at)
+    }
+}
+
 fn events(
     shards: usize,
     score: impl FnMut(&mut Scorer, Slice, &[ShardFleet]) -> Vec<TripEvent>,
@@ -163,6 +184,22 @@ fn shards_early_starts_and_restarts_change_nothing() {
         assert!(if starts { open.insert(event.id()) } else { open.remove(&event.id()) });
     }
     assert!(open.is_empty(), "episodes that never ended: {open:?}");
+}
+
+#[test]
+fn vehicles_with_one_hash_give_outcomes_that_every_copy_can_apply() {
+    let mut looks = 0;
+    events(1, |scorer, slice, fleets| {
+        let (trips, knowledge) = (&mut scorer.shards[0], &scorer.knowledge);
+        let (early, fleet) = (Unfinished::new(&fleets[0], slice), Colliding(&fleets[0]));
+        let mut made = trips.assess(slice, &Colliding(&early), knowledge);
+        trips.revise(&mut made, &fleet, knowledge);
+        looks += made.lesson().census.travelling;
+        trips.advance(&trips.outcome(&made, &fleet, knowledge));
+        assert!(Trips::load(&trips.save()).unwrap() == *trips, "slice {slice}");
+        Vec::new()
+    });
+    assert!(looks > 100, "{looks}");
 }
 
 #[test]

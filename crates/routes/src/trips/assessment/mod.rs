@@ -152,7 +152,6 @@ impl Trips {
             let seen = due.map(|index| {
                 let due = &mut earlier.due[index as usize];
                 due.set_viewed(None);
-                due.set_records(None);
                 due.seen(index)
             });
             from = batch.states.first_from(from, hash);
@@ -170,6 +169,9 @@ impl Trips {
 impl Assessment {
     /// Drops what the looks at some vehicles have left behind, by their hashes.
     fn take_back(&mut self, batch: &Batch, is_void: impl Fn(u64) -> bool) {
+        // Of two vehicles with one hash, the next look may be at the other, and only that may then grow the trail.
+        let recorders = self.due.iter_mut().filter(|due| due.records().is_some());
+        recorders.filter(|due| is_void(due.hash)).for_each(|due| due.set_records(None));
         self.newcomers.retain(|(hash, _)| !is_void(*hash));
         self.events.retain(|(hash, _)| !is_void(*hash));
         self.votes.retain(|(hash, _)| !is_void(*hash));
