@@ -1,6 +1,6 @@
 //! Gives a guard the last fixes of a vehicle that was already silent. The shards keep those.
 //!
-//! They come with each slice's evidence for as long as they can matter, so a guard stores none of them.
+//! They come with each slice's evidence for as long as they can matter, so a guard stores only the late position.
 
 use std::collections::BTreeSet;
 

@@ -226,7 +226,9 @@ impl State {
             .map(|it| Vec::from_iter(round.patrol.open(vehicle, Subject::Guard(it)).cloned()));
         guard.detours.adopt(detours.iter().map(|it| it.born));
         guard.exits.alerts.adopt(exits.iter().map(|it| it.born));
-        guard.take_slice(&end, Past { rest, late: evidence.last_late.get(vehicle) }, &mut found);
+        let late = evidence.last_late.get(vehicle).copied().or(guard.late);
+        guard.take_slice(&end, Past { rest, late: late.as_ref() }, &mut found);
+        guard.late = late.filter(|late| track.last().is_none_or(|it| it.time_ms < late.time_ms));
 
         for id in entries.iter().filter(|it| !guard.visits.sustain(it.born)) {
             self.end_breach(round, id, SilenceEnd::LeftZone, track.last());

@@ -27,6 +27,7 @@ impl State {
             }
             let Some(mut guard) = self.guards.get(vehicle).cloned() else { continue };
             guard.trace.departure.take_if(|it| is_erased(it));
+            guard.late.take_if(|it| is_erased(it));
             if is_silent && guard.contact.last.last().is_some_and(is_erased) {
                 guard = Guard { limited: guard.limited, ..Guard::default() };
                 renewed.insert(vehicle);

@@ -69,6 +69,8 @@ pub struct Guard {
     twin: twin::Twin,
     /// Since when it is guarded. A stop that nobody has seen counts from then at the earliest.
     began_ms: Option<Millis>,
+    /// Its latest late position, until it is heard again. A shard that is short of memory may forget that.
+    late: Option<Fix>,
 }
 
 /// The guard's part of one slice.

@@ -429,6 +429,20 @@ fn a_sleepers_lone_fix_counts_with_those_before_it() {
     assert!(wrong.is_empty(), "{wrong:#?}");
 }
 
+/// N984.
+#[test]
+fn a_truck_that_left_before_its_plan_stays_free_when_its_shard_forgets_the_late_position() {
+    let story = stolen_asleep(watched());
+    for seed in 0..6 {
+        let mut local = story.record(seed, true);
+        local.fixes.add_kept(b"v0", Fix::new(700_000, place([0.0, 20_000.0])), 900_000);
+        let mut entries = Vec::from_iter((0..930).flat_map(|it| story.take(&mut local, it)));
+        local.fixes = story.record(seed, true).fixes;
+        entries.extend((930..980).flat_map(|it| story.take(&mut local, it)));
+        assert!(!in_words(&entries).contains("exit"), "seed {seed}");
+    }
+}
+
 /// N663. A tracker that wakes for one fix has just had a cold start.
 #[test]
 fn one_position_near_the_yard_frees_a_sleeper_only_if_it_wakes_there() {
