@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 
 use convoy_core::{HashRange, Millis, Move, PREFIX_HASHES, ShardMap, ShardMaps};
+use convoy_detect::KEYS_MAX;
 
 /// With fewer, three nodes could not share the leads and the sources evenly after a failure.
 const SHARDS_MIN: usize = 12;
@@ -109,6 +110,18 @@ pub fn unmet_goal(maps: &ShardMaps) -> Option<usize> {
     (!is_met).then_some(maps.goal)
 }
 
+/// How many shards to aim at for now, on the way to the `goal`. `slots` is the most that any shard has.
+///
+/// A vehicle's key is its slot times the count of shards, rounded up to a power of two, and keys have 31 bits. So
+/// a great split must make the shards small before it makes them many, and a great merge few before large. Half
+/// of the keys are left for vehicles that come meanwhile.
+pub fn next_count(shards: usize, goal: usize, vehicles: u64, slots: usize) -> usize {
+    let keys = KEYS_MAX / 2;
+    let most = 1 << (keys / slots.max(1)).max(1).ilog2();
+    let fewest = vehicles.div_ceil((keys / shards.next_power_of_two()) as u64) as usize;
+    goal.clamp(fewest.min(shards), most.max(shards.next_power_of_two()))
+}
+
 /// The moves of the next handover on the way to so many shards.
 pub fn next_moves(map: &ShardMap, (founders, shards): (usize, usize), vehicles: u64) -> Vec<Move> {
     let hashes_of = |count: u64| u128::from(count) * HASHES / u128::from(vehicles.max(1));
@@ -162,6 +175,30 @@ mod tests {
         let mut count = |vehicles, minute: Millis| sizer.count(60, 100, vehicles, minute * 60_000);
         assert_eq!([count(0, 0), count(0, 29), count(2_000_000, 30), count(0, 31)], [60; 4]);
         assert_eq!(count(500_000, 61), 15);
+    }
+
+    #[test]
+    fn no_shard_runs_out_of_keys_on_the_way_to_the_most_shards_and_back() {
+        const VEHICLES: u64 = 25_000_000;
+        let slots = |map: &ShardMap| {
+            let mut widths = vec![0; map.shards()];
+            map.ranges().iter().for_each(|(range, shard)| widths[*shard] += range.width());
+            (widths.into_iter().max().unwrap() * u128::from(VEHICLES) / HASHES) as usize
+        };
+        let mut map = ShardMap::equal(3);
+        for goal in [convoy_core::SHARDS_MAX, 3] {
+            loop {
+                let before = slots(&map);
+                let count = next_count(map.shards(), goal, VEHICLES, before);
+                let moves = next_moves(&map, (3, count), VEHICLES);
+                if moves.is_empty() {
+                    break;
+                }
+                map = map.after(&moves).unwrap();
+                assert!(before.max(slots(&map)) * map.shards().next_power_of_two() <= KEYS_MAX);
+            }
+            assert_eq!(map.shards(), goal);
+        }
     }
 
     proptest! {

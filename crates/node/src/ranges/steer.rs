@@ -13,7 +13,7 @@ use super::policy::{self, Sizer};
 use crate::cluster::ClusterNode;
 use crate::control::ControlCopy;
 use crate::rpc::{Result, unavailable};
-use crate::shard::handover::CanGive;
+use crate::shard::handover::{AskSlots, CanGive};
 use crate::topology::{Placement, Topology};
 
 /// Plans handovers, for as long as this node coordinates.
@@ -102,7 +102,14 @@ async fn review(node: &ClusterNode, control: &ControlCopy, sizer: &mut Sizer) ->
         return control.change_topology(next).await;
     }
     let placement = |shard: usize| &topology.groups[topology.shard_logs[shard] as usize];
-    let mut moves = policy::next_moves(&maps.current, (maps.founders, goal), vehicles);
+    let shards = maps.current.shards();
+    let ask_slots = async |shard| node.ask(node.log_of(shard)?, &AskSlots(shard)).await;
+    let slots = match goal > shards.next_power_of_two() {
+        true => try_join_all((0..shards).map(ask_slots)).await?.into_iter().fold(0, usize::max),
+        false => 0,
+    };
+    let count = policy::next_count(shards, goal, vehicles, slots);
+    let mut moves = policy::next_moves(&maps.current, (maps.founders, count), vehicles);
     // Slices need every shard up to the last that has a range.
     let begun = topology.shard_placements().take_while(|it| it.founders.is_empty()).count();
     let is_ready =

@@ -214,6 +214,20 @@ impl Call for CanGive {
     }
 }
 
+/// Asks a shard's leader for [`convoy_detect::Shard::slots`]. They may be far more than its vehicles.
+#[derive(Serialize, Deserialize)]
+pub struct AskSlots(pub usize);
+
+impl Call for AskSlots {
+    type Reply = usize;
+
+    async fn serve(self, node: &Arc<ShardNode>, _: Bytes) -> Result<usize> {
+        let copy = node.copy(self.0)?;
+        copy.replica.read_barrier().await?;
+        Ok(copy.machine.glance(|state| state.shard.slots()).await)
+    }
+}
+
 /// Asks a shard's leader for the latest version of the map that its log has.
 #[derive(Serialize, Deserialize)]
 pub struct AskMapVersion(usize);
