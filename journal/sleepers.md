@@ -36,7 +36,7 @@ late positions need no second copy of their logic in triage, and four fields of 
 | checkpoints | A part beside each of the trips': the changed rows, and all rows every fifth time, or after an erasure or a release. |
 | handovers | Rests follow the shipment. Late positions stay, as late fixes do. |
 | erasure | The edit of the catalog reaches the table. It is remembered while the shard's memory may still offer erased fixes. |
-| memory | The table has what the fleet leaves, and holds an eighth against it. It forgets the awake first, and then the longest asleep. |
+| memory | The table has an eighth, and a quarter of what the fleet leaves. [The leader logs that bound](room-for-sleepers.md). |
 | the upgrade | Each leader reads four days, six hours at a time and newest first, and logs what each stretch showed. |
 
 A sleeper with two fixes takes under 120 bytes of memory by the table's own count, and under 50 in a checkpoint (`most_checkpoints_have_only_*`).

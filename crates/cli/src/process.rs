@@ -11,13 +11,14 @@ const OWN_FILES_MIN: usize = 512;
 /// Calls and requests are light; the heavy work has threads of its own.
 const RUNTIME_THREADS_MAX: usize = 8;
 
-/// Makes a panic stop the process, unless it only concerns one HTTP request. A node that has lost
-/// one of its tasks would answer pings for ever; its peers make up for a dead one at once.
+/// Makes a panic stop the process, unless it only concerns one HTTP request, or advice that the node drops.
+/// A node that has lost one of its tasks would answer pings for ever; its peers make up for a dead one at once.
 pub fn exit_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
         let backtrace = std::backtrace::Backtrace::capture();
         tracing::error!(%panic, %backtrace, "panicked");
-        if std::thread::current().name() != Some(HTTP_THREAD_NAME) {
+        let is_of_a_request = std::thread::current().name() == Some(HTTP_THREAD_NAME);
+        if !is_of_a_request && !convoy_node::is_panic_contained() {
             crate::log::flush();
             std::process::exit(101);
         }

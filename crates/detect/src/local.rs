@@ -61,11 +61,12 @@ struct Lane {
     shard: Shard,
     verdicts: Verdicts,
     latest_saved_ms: Option<Millis>,
+    outcome: Bytes,
 }
 
 impl Lane {
     fn new(shard: Shard) -> Self {
-        Self { shard, verdicts: Verdicts::default(), latest_saved_ms: None }
+        Self { shard, verdicts: Verdicts::default(), latest_saved_ms: None, outcome: Bytes::new() }
     }
 }
 
@@ -109,6 +110,11 @@ impl Local {
 
     pub fn shards_mut(&mut self) -> impl ExactSizeIterator<Item = &mut Shard> {
         self.lanes.iter_mut().map(|lane| &mut lane.shard)
+    }
+
+    /// Each shard's outcome of the last slice that was detected, as a cluster would log it.
+    pub fn outcomes(&self) -> impl Iterator<Item = &Bytes> {
+        self.lanes.iter().map(|lane| &lane.outcome)
     }
 
     /// Tells every shard of the changes to come, in order.
@@ -320,9 +326,10 @@ impl Local {
         let mut answers = exchange(assignments);
         // Shards that have retired are no longer in the map.
         answers.resize(self.lanes.len(), Vec::new());
-        (&mut self.lanes, drafts, answers)
-            .into_par_iter()
-            .for_each(|(lane, draft, answers)| lane.shard.advance(&draft.finish(&answers)));
+        (&mut self.lanes, drafts, answers).into_par_iter().for_each(|(lane, draft, answers)| {
+            lane.outcome = draft.finish(&answers);
+            lane.shard.advance(&lane.outcome);
+        });
         done(Stage::Advance);
         events
     }

@@ -13,6 +13,9 @@ const DISK_DELAY_MAX: Duration = Duration::from_secs(2);
 /// A handover leaves all copies of a group without a leader at once, but for less than this.
 const LEADERLESS_MAX: Duration = Duration::from_millis(400);
 
+const SLEEPERS_FAULT: &str = "a bug has cost a shard where some vehicles fell silent, so a guard that \
+                              begins before they report may miss their exit: please report the panic in the log";
+
 impl ClusterNode {
     /// What keeps this node from being ready.
     fn obstacles(&self) -> Vec<String> {
@@ -76,7 +79,10 @@ impl ClusterNode {
         }
         problems.extend(self.peers.slowness_problem());
         problems.extend(self.histories.problem());
-        let warnings = self.histories.warnings();
+        let mut warnings = self.histories.warnings();
+        if self.shards.copies().iter().any(|it| it.machine.progress.borrow().sleepers_faults > 0) {
+            warnings.push(SLEEPERS_FAULT.into());
+        }
         problems.extend_from_slice(&warnings);
         problems.extend(self.holdover.lock().doubt.clone());
         let clock_offset_ms = self.clock_offset_ms();

@@ -3,6 +3,7 @@
 //! The table lies apart from the recent fixes. All that it needs of them is [`Shard::pausing`], once a
 //! slice, so no fix that arrives touches it. Entries of the log only note their changes, which a compute
 //! thread makes afterwards. A checkpoint has the rows that have changed, and every few minutes all.
+//! The table is only advice to the guards, so a panic in it costs rows, and never the node.
 //! `journal/sleepers.md` has the reasons.
 
 mod packed_map;
@@ -14,8 +15,7 @@ mod tests;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc;
 
 use bytes::Bytes;
 use convoy_core::{Fix, FixBatch, HashRange, Millis, Settings, Slice, Vehicle, rest, vehicle_hash};
@@ -26,21 +26,23 @@ use serde::{Deserialize, Serialize};
 use self::packed_map::PairsWriter;
 use self::row::{pack_track, unpack_track};
 use self::table::{Extract, Table};
-use crate::codec::{decode_stored, encode};
+use crate::codec::{decode, decode_stored, encode_large};
+use crate::contain::Faults;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// Its parts end before the room, and do not list the rows that are gone.
+const VERSION_WITHOUT_ROOM: u8 = 1;
 
-/// How much memory a copy's table may take. Copies need not agree on it.
+/// How much memory the table may take. The leader logs it, so that all copies forget the same rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Room {
-    pub bytes_max: AtomicUsize,
+    pub bytes_max: usize,
     /// Whether the shard refuses new vehicles.
-    pub is_shard_full: AtomicBool,
+    pub is_shard_full: bool,
 }
 
-impl Default for Room {
-    fn default() -> Self {
-        Self { bytes_max: usize::MAX.into(), is_shard_full: false.into() }
-    }
+impl Room {
+    const UNBOUNDED: Self = Self { bytes_max: usize::MAX, is_shard_full: false };
 }
 
 /// The rows of a [`FixBatch`] that is kept apart.
@@ -54,6 +56,8 @@ struct LateBatch {
 pub struct Sleepers {
     settings: Settings,
     table: Deferred<Table>,
+    pub room: Room,
+    faults: Faults,
     /// The late fixes since the last seal.
     late: Vec<LateBatch>,
     /// The last checkpoint's next slice, if the next checkpoint can build on that one.
@@ -99,27 +103,54 @@ fn latest_positions<'a>(
     all
 }
 
+/// A part of a checkpoint, with the retention and the room of that time.
+fn decode_part(bytes: &[u8]) -> io::Result<(Part, Millis, Room)> {
+    if bytes.first() == Some(&VERSION_WITHOUT_ROOM) {
+        let (part, keep_from_ms) = decode_stored(VERSION_WITHOUT_ROOM, bytes)?;
+        return Ok((part, keep_from_ms, Room::UNBOUNDED));
+    }
+    decode_stored(VERSION, bytes)
+}
+
 impl Sleepers {
     pub fn new(settings: Settings) -> Self {
-        let table = Deferred::new(Table::new(settings));
-        Self { settings, table, late: Vec::new(), saved_before: None, unfilled_before_ms: None }
+        let faults = Faults::default();
+        Self {
+            settings,
+            table: Deferred::new(Table::new(settings, faults.clone())),
+            room: Room::UNBOUNDED,
+            faults,
+            late: Vec::new(),
+            saved_before: None,
+            unfilled_before_ms: None,
+        }
     }
 
     /// From the parts of a checkpoint whose next slice this is. One of release 0.6.1 or earlier has none.
-    pub fn restore(settings: Settings, parts: &[Bytes], next: Slice) -> io::Result<Self> {
-        let mut table = Table::new(settings);
-        let (mut keep_from_ms, mut unfilled_before_ms) = (Millis::MIN, Some(Millis::MAX));
+    pub fn restore(settings: Settings, parts: Vec<Bytes>, next: Slice) -> io::Result<Self> {
+        let mut new = Self { unfilled_before_ms: Some(Millis::MAX), ..Self::new(settings) };
+        let mut keep_from_ms = Millis::MIN;
         for bytes in parts {
-            let part: Part;
-            (part, keep_from_ms) = decode_stored(VERSION, bytes)?;
-            table.load(part.extract);
-            unfilled_before_ms = part.unfilled_before_ms;
+            let part;
+            (part, keep_from_ms, new.room) = decode_part(&bytes)?;
+            drop(bytes);
+            new.table.get_mut().change(|table| table.load(part.extract));
+            (new.saved_before, new.unfilled_before_ms) = (Some(next), part.unfilled_before_ms);
         }
-        // A later part does not name the rows that have expired since an earlier one.
-        table.expire(next, keep_from_ms);
-        let saved_before = (!parts.is_empty()).then_some(next);
-        let table = Deferred::new(table);
-        Ok(Self { table, saved_before, unfilled_before_ms, ..Self::new(settings) })
+        // A part of the first version does not list the rows that have expired since an earlier one.
+        let expire = |table: &mut Table| table.expire(next, keep_from_ms, &mut Default::default());
+        new.table.get_mut().change(expire);
+        Ok(new)
+    }
+
+    /// Has a change made before the table is next read.
+    fn defer(&mut self, change: impl FnOnce(&mut Table) + Send + 'static) {
+        self.table.defer(|table| table.change(change));
+    }
+
+    /// How often it has panicked since it was restored.
+    pub fn faults(&self) -> usize {
+        self.faults.count()
     }
 
     /// The work of making the changes that are due, after which a look is short.
@@ -135,13 +166,16 @@ impl Sleepers {
         vehicle: &Vehicle,
         slice: Slice,
     ) -> (Vec<Fix>, Option<Fix>) {
-        if slice <= shard.next() {
-            return self.table.look_up(vehicle, slice);
-        }
-        // Empty slices are published before the shards pass over them.
-        let mut ahead = self.table.of_one(vehicle);
-        ahead.follow(vehicle.as_bytes(), shard.track(vehicle.as_bytes()), &(shard.next()..slice));
-        ahead.look_up(vehicle, slice)
+        let look_up = || {
+            if slice <= shard.next() {
+                return self.table.look_up(vehicle, slice);
+            }
+            // Empty slices are published before the shards pass over them.
+            let (mut ahead, id) = (self.table.of_one(vehicle), vehicle.as_bytes());
+            ahead.follow(id, shard.track(id), &(shard.next()..slice));
+            ahead.look_up(vehicle, slice)
+        };
+        self.faults.contain(look_up).unwrap_or_default()
     }
 
     /// Whether these fixes from history would be a vehicle's first rest.
@@ -167,7 +201,7 @@ impl Sleepers {
         }
         let pausing = pausing.finish();
         if pausing.iter().next().is_some() {
-            self.table.defer(move |table| {
+            self.defer(move |table| {
                 for (id, track) in pausing.nearly_sorted() {
                     table.follow(id, unpack_track(track), &slices);
                 }
@@ -202,7 +236,7 @@ impl Sleepers {
         if batches.is_empty() {
             return;
         }
-        self.table.defer(move |table| {
+        self.defer(move |table| {
             for LateBatch { rows, received_ms, are_strangers } in batches {
                 for (vehicle, fix) in latest_positions(&settings, &rows, received_ms) {
                     if !are_strangers || table.has_row(vehicle) {
@@ -213,14 +247,19 @@ impl Sleepers {
         });
     }
 
-    pub fn recall(&mut self, shard: &Shard, mut recalled: Recalled) {
+    /// Takes an encoded [`Recalled`].
+    pub fn recall(&mut self, shard: &Shard, recalled: &[u8]) {
+        let Some(mut recalled) = self.faults.contain(|| decode::<Recalled>(recalled)) else {
+            self.unfilled_before_ms = None;
+            return;
+        };
         let ([before, after], next) = (recalled.unfilled_before_ms, shard.next());
         if self.unfilled_before_ms != before {
             return;
         }
         self.unfilled_before_ms = after;
         recalled.last_fixes.retain(|vehicle, fixes| are_last(shard, vehicle, fixes));
-        self.table.defer(move |table| {
+        self.defer(move |table| {
             for (vehicle, fixes) in recalled.last_fixes {
                 table.recall(vehicle.as_bytes(), fixes, next);
             }
@@ -233,20 +272,27 @@ impl Sleepers {
     /// The next checkpoint has all rows, so that no earlier part keeps the erased ones on the disk.
     pub fn erase(&mut self, erasure: Erasure, next: Slice) {
         self.saved_before = None;
-        self.table.defer(move |table| table.erase(erasure, next));
+        self.defer(move |table| table.erase(erasure, next));
     }
 
     pub fn release(&mut self, range: HashRange, next: Slice) -> Part {
         self.saved_before = None;
         let is_leaving = |vehicle: &[u8]| range.has(vehicle_hash(vehicle));
-        let extract = self.table.get_mut().release(is_leaving, next);
+        let extract = self.table.get_mut().change(|table| table.release(is_leaving, next));
         Part { extract, unfilled_before_ms: self.unfilled_before_ms }
     }
 
     pub fn adopt(&mut self, part: Part, next: Slice) {
         self.seal(next);
         self.unfilled_before_ms = self.unfilled_before_ms.max(part.unfilled_before_ms);
-        self.table.defer(move |table| table.adopt(part.extract, next));
+        self.defer(move |table| table.adopt(part.extract, next));
+    }
+
+    /// All that copies must agree on.
+    #[cfg(test)]
+    pub fn contents(&self) -> Vec<u8> {
+        let rows = self.table.changed_since(Slice::MIN, Default::default());
+        encode_large(&(rows, self.room, self.unfilled_before_ms, self.saved_before))
     }
 
     pub fn wants_whole(&self) -> bool {
@@ -259,25 +305,33 @@ impl Sleepers {
         &mut self,
         (next, keep_from_ms): (Slice, Millis),
         is_whole: bool,
-        room: Arc<Room>,
     ) -> impl FnOnce() -> Vec<u8> + Send + use<> {
-        let (settings, unfilled_before_ms) = (self.settings, self.unfilled_before_ms);
-        self.table.defer(move |table| {
-            table.expire(next, keep_from_ms);
+        let Self { settings, unfilled_before_ms, room, .. } = *self;
+        let since = self.saved_before.replace(next).filter(|_| !is_whole);
+        // Without this list, a restore would bring back from earlier parts what the other copies have forgotten.
+        let (tell_gone, gone) = mpsc::channel();
+        self.defer(move |table| {
+            let mut gone = PairsWriter::default();
+            table.expire(next, keep_from_ms, &mut gone);
             if unfilled_before_ms.is_none() {
                 table.forget_erasures(rest::remembered_from_ms(&settings, next));
             }
-            if table.shrink_to(room.bytes_max.load(Relaxed)) {
+            if table.shrink_to(room.bytes_max, next, &mut gone) {
                 tracing::warn!(
                     "a shard lacks the memory to keep where all its vehicles fell silent"
                 );
             }
+            if since.is_some() {
+                tell_gone.send(gone).ok();
+            }
         });
-        let since = self.saved_before.replace(next).filter(|_| !is_whole).unwrap_or(Slice::MIN);
-        let table = self.table.clone();
+        let (table, faults) = (self.table.clone(), self.faults.clone());
         move || {
-            let part = Part { extract: table.changed_since(since), unfilled_before_ms };
-            encode(&(VERSION, part, keep_from_ms))
+            table.settle();
+            let (since, gone) = (since.unwrap_or(Slice::MIN), gone.try_recv().unwrap_or_default());
+            let extract = faults.contain(move || table.changed_since(since, gone));
+            let part = Part { extract: extract.unwrap_or_default(), unfilled_before_ms };
+            encode_large(&(VERSION, part, keep_from_ms, room))
         }
     }
 }

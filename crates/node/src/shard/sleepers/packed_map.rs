@@ -169,7 +169,8 @@ impl PackedMap {
         self.leaves.extend(pairs_in(upper).next().map(|(first, _)| (first.into(), upper.into())));
     }
 
-    /// The same for every pair, in order. Leaves that have become short are joined.
+    /// The same for every pair, in order. Leaves that have become short are joined, and clones go on sharing
+    /// those that have not changed.
     pub fn edit_all(&mut self, mut edit: impl FnMut(Pair) -> Option<Vec<u8>>) {
         let mut open = Vec::new();
         for leaf in std::mem::take(self).leaves.into_values() {
@@ -179,22 +180,21 @@ impl PackedMap {
                 if !value.is_empty() {
                     put_pair((id, value), &mut open);
                 }
-                if open.len() > LEAF_BYTES_MAX * 2 / 3 {
-                    self.append_leaf(&mut open);
-                }
+            }
+            if open.len() > LEAF_BYTES_MAX / 3 {
+                self.append_leaf(if *open == *leaf { leaf } else { open[..].into() });
+                open.clear();
             }
         }
-        self.append_leaf(&mut open);
+        self.append_leaf(open.into());
     }
 
     /// Takes pairs that follow all that it has.
-    fn append_leaf(&mut self, pairs: &mut Vec<u8>) {
-        if let Some((first, _)) = pairs_in(pairs).next() {
-            let from = if self.len == 0 { &[] } else { first };
-            self.leaves.insert(from.into(), pairs[..].into());
-        }
+    fn append_leaf(&mut self, pairs: Arc<[u8]>) {
+        let Some((first, _)) = pairs_in(&pairs).next() else { return };
+        let from = if self.len == 0 { &[] } else { first }.into();
         self.len += pairs.len();
-        pairs.clear();
+        self.leaves.insert(from, pairs);
     }
 }
 

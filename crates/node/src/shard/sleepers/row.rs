@@ -10,6 +10,8 @@ pub const OUTLASTS_MS: Millis = 3_600_000;
 const ENTRIES_MAX: usize = 6;
 /// Those include the latest so many, which span two minutes of rests at the least.
 const LATEST_ENTRIES: usize = 4;
+/// So many do for triage that is not behind.
+const ENTRIES_MIN: usize = 2;
 
 /// A rest, or a late position.
 #[derive(Clone, Debug, PartialEq)]
@@ -51,7 +53,25 @@ pub struct Row {
     pub late: Vec<Entry>,
 }
 
+/// What it costs to forget a row, least first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Worth {
+    /// Only triage that is behind asks for its rests.
+    Awake,
+    /// A late position only keeps a truck from being secured, so its loss hides no theft.
+    LateOnly,
+    Asleep,
+}
+
 impl Row {
+    pub fn worth(&self) -> Worth {
+        match self.rests.last().map(|latest| latest.until_ms) {
+            Some(Some(_)) => Worth::Awake,
+            None => Worth::LateOnly,
+            Some(None) => Worth::Asleep,
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.rests.is_empty() && self.late.is_empty()
     }
@@ -76,6 +96,13 @@ impl Row {
         let until_ms = late.get(place).map(|after| after.from_ms);
         late.insert(place, Entry { fixes: vec![fix], from_ms, until_ms });
         trim(late);
+    }
+
+    /// Forgets the entries that triage needs only if it is behind.
+    pub fn thin_out(&mut self) {
+        for entries in [&mut self.rests, &mut self.late] {
+            entries.drain(..entries.len().saturating_sub(ENTRIES_MIN));
+        }
     }
 
     /// Retention goes by when a fix was received. Only for a late one is that far from its time.

@@ -7,7 +7,11 @@ use convoy_history::Erasure;
 use serde::{Deserialize, Serialize};
 
 use super::packed_map::{PackedMap, Pairs, PairsWriter};
-use super::row::{self, Entry, OUTLASTS_MS, Row, changed_in};
+use super::row::{self, Entry, OUTLASTS_MS, Row, Worth, changed_in};
+use crate::contain::Faults;
+
+/// The edit that removes a row.
+const GONE: Option<Vec<u8>> = Some(Vec::new());
 
 #[derive(Clone)]
 pub struct Table {
@@ -16,9 +20,10 @@ pub struct Table {
     rows: PackedMap,
     /// Those whose vehicles' erased fixes may yet be offered to it.
     erasures: Vec<Erasure>,
+    faults: Faults,
 }
 
-/// Some rows, for a checkpoint or for another shard.
+/// Some rows, for a checkpoint or for another shard. An empty one stands for a row that is gone.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Extract {
     rows: Pairs,
@@ -26,8 +31,16 @@ pub struct Extract {
 }
 
 impl Table {
-    pub fn new(settings: Settings) -> Self {
-        Self { settings, rows: PackedMap::default(), erasures: Vec::new() }
+    pub fn new(settings: Settings, faults: Faults) -> Self {
+        Self { settings, rows: PackedMap::default(), erasures: Vec::new(), faults }
+    }
+
+    /// Makes a change. If that panics outside the editing of one row, which costs only that, all rows go.
+    pub fn change<T: Default>(&mut self, change: impl FnOnce(&mut Self) -> T) -> T {
+        self.faults.clone().contain(|| change(self)).unwrap_or_else(|| {
+            self.rows = PackedMap::default();
+            T::default()
+        })
     }
 
     /// About how much memory it takes.
@@ -40,12 +53,30 @@ impl Table {
     }
 
     fn edit(&mut self, vehicle: &[u8], slice: Slice, edit: impl FnOnce(&mut Row)) {
-        self.rows.edit(vehicle, |packed| {
+        let repack = |packed: &[u8]| {
             let mut row = Row::unpack(packed);
             edit(&mut row);
             let changed = if packed.is_empty() { slice } else { changed_in(packed) };
             let edited = row.pack(changed);
             (edited != packed).then(|| if changed == slice { edited } else { row.pack(slice) })
+        };
+        self.rows.edit(vehicle, |packed| self.faults.contain(|| repack(packed)).unwrap_or(GONE));
+    }
+
+    /// Has every row forget some of its fixes, before slice `next`. It lists the rows that are gone.
+    fn forget_in_all(&mut self, next: Slice, gone: &mut PairsWriter, forget: impl Fn(&mut Row)) {
+        let repack = |packed: &[u8]| {
+            let mut row = Row::unpack(packed);
+            let before = row.len();
+            forget(&mut row);
+            (row.len() < before).then(|| row.pack(changed_in(packed).max(next - 1)))
+        };
+        self.rows.edit_all(|(vehicle, packed)| {
+            let edited = self.faults.contain(|| repack(packed)).unwrap_or(GONE);
+            if edited == GONE {
+                gone.push((vehicle, &[]));
+            }
+            edited
         });
     }
 
@@ -70,7 +101,8 @@ impl Table {
 
     /// A table with only this vehicle's row.
     pub fn of_one(&self, vehicle: &Vehicle) -> Self {
-        let mut table = Self { erasures: self.erasures.clone(), ..Self::new(self.settings) };
+        let mut table = Self::new(self.settings, self.faults.clone());
+        table.erasures.clone_from(&self.erasures);
         table.rows.edit(vehicle.as_bytes(), |_| Some(self.rows.get(vehicle.as_bytes()).into()));
         table
     }
@@ -154,49 +186,52 @@ impl Table {
     }
 
     /// Forgets what retention has passed, and what no slice that triage may yet take is given.
-    pub fn expire(&mut self, next: Slice, keep_from_ms: Millis) {
+    pub fn expire(&mut self, next: Slice, keep_from_ms: Millis, gone: &mut PairsWriter) {
         let over_before_ms = self.settings.start_of(next) - OUTLASTS_MS;
-        self.rows.edit_all(|(_, packed)| {
-            let mut row = Row::unpack(packed);
-            let before = row.len();
+        self.forget_in_all(next, gone, |row| {
             row.forget(over_before_ms - rest::KEPT_MS, over_before_ms);
             row.retain_from(keep_from_ms);
-            (row.len() < before).then(|| row.pack(changed_in(packed)))
         });
     }
 
-    /// Forgets the vehicles that are awake, and then those that were heard longest ago, until the rest fit.
-    /// Returns whether it has forgotten any that is asleep.
-    pub fn shrink_to(&mut self, bytes_max: usize) -> bool {
+    /// Forgets earlier entries, and then the rows of least [`Worth`] that were heard longest ago, until the rest
+    /// fit. Returns whether it has forgotten any that is not awake.
+    pub fn shrink_to(&mut self, bytes_max: usize, next: Slice, gone: &mut PairsWriter) -> bool {
+        if self.bytes() > bytes_max {
+            self.forget_in_all(next, gone, Row::thin_out);
+        }
         let mut excess = self.bytes().saturating_sub(bytes_max);
         if excess == 0 {
             return false;
         }
         let worth = |(index, pair): (u32, (&[u8], &[u8]))| {
             let row = Row::unpack(pair.1);
-            let is_asleep = row.rests.last().is_none_or(|it| it.until_ms.is_none());
             let heard_ms = row.heard_ms().expect("a row has a fix");
-            (is_asleep, heard_ms, index, PackedMap::memory_bytes_of(pair) as u16)
+            (row.worth(), heard_ms, index, PackedMap::memory_bytes_of(pair) as u16)
         };
         let mut all = Vec::from_iter((0..).zip(self.rows.iter()).map(worth));
         all.sort_unstable();
         let (mut is_forgotten, mut has_lost_a_sleeper) = (vec![false; all.len()], false);
-        for (is_asleep, _, index, bytes) in all {
+        for (worth, _, index, bytes) in all {
             if excess == 0 {
                 break;
             }
             excess = excess.saturating_sub(bytes.into());
             is_forgotten[index as usize] = true;
-            has_lost_a_sleeper |= is_asleep;
+            has_lost_a_sleeper |= worth > Worth::Awake;
         }
         let mut is_forgotten = is_forgotten.into_iter();
-        self.rows.edit_all(|_| (is_forgotten.next() == Some(true)).then(Vec::new));
+        self.rows.edit_all(|(vehicle, _)| {
+            is_forgotten.next().filter(|it| *it)?;
+            gone.push((vehicle, &[]));
+            GONE
+        });
         has_lost_a_sleeper
     }
 
-    /// The rows that have changed in a slice or since.
-    pub fn changed_since(&self, slice: Slice) -> Extract {
-        let mut rows = PairsWriter::default();
+    /// The rows that have changed in a slice or since, after the list of those that are `gone`.
+    pub fn changed_since(&self, slice: Slice, gone: PairsWriter) -> Extract {
+        let mut rows = gone;
         self.rows.iter().filter(|it| changed_in(it.1) >= slice).for_each(|pair| rows.push(pair));
         Extract { rows: rows.finish(), erasures: self.erasures.clone() }
     }
@@ -226,6 +261,8 @@ impl Table {
             adopted.forget(self.erased_before_ms(vehicle), Millis::MIN);
             self.edit(vehicle, slice, |row| row.rests = adopted.rests);
         }
-        self.erasures.extend(erasures);
+        // Each range brings all of its donor's, and so would double them on its way back.
+        let new = Vec::from_iter(erasures.into_iter().filter(|it| !self.erasures.contains(it)));
+        self.erasures.extend(new);
     }
 }

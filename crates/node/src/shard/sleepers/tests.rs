@@ -12,7 +12,6 @@ struct Bench {
     shard: Shard,
     sleepers: Sleepers,
     parts: Vec<Bytes>,
-    room: Arc<Room>,
     recording: Recording,
 }
 
@@ -23,8 +22,8 @@ fn fix(time_ms: Millis) -> Fix {
 impl Bench {
     fn new(settings: Settings) -> Self {
         let (shard, sleepers) = (Shard::new(settings, 0, 1, FIRST), Sleepers::new(settings));
-        let (parts, room, recording) = Default::default();
-        Self { settings, shard, sleepers, parts, room, recording }
+        let (parts, recording) = Default::default();
+        Self { settings, shard, sleepers, parts, recording }
     }
 
     /// It arrives just before the next close.
@@ -57,9 +56,9 @@ impl Bench {
         let (next, is_whole) =
             (self.shard.next(), self.sleepers.wants_whole() || self.parts.len() == 5);
         self.parts.retain(|_| !is_whole);
-        let save = self.sleepers.capture((next, keep_from_ms), is_whole, self.room.clone());
+        let save = self.sleepers.capture((next, keep_from_ms), is_whole);
         self.parts.push(save().into());
-        self.sleepers = Sleepers::restore(self.settings, &self.parts, next).unwrap();
+        self.sleepers = Sleepers::restore(self.settings, self.parts.clone(), next).unwrap();
     }
 
     fn rest(&self, vehicle: &str) -> Vec<Fix> {
@@ -142,7 +141,7 @@ fn late_positions_give_the_same_answers_in_whatever_order_they_are_entered() {
             let received_ms = settings.close_of(FIRST + random.random_range(0..6)) - 1;
             (fix(settings.start_of(FIRST) - random.random_range(1..8) * 100_000), received_ms)
         }));
-        let mut table = Table::new(settings);
+        let mut table = Table::new(settings, Faults::default());
         heard.iter().for_each(|&(fix, at_ms)| table.hear_late(b"truck", fix, at_ms, FIRST));
         for slice in (FIRST - 1..FIRST + 7).rev() {
             heard.retain(|(_, received_ms)| *received_ms < settings.close_of(slice));
@@ -195,12 +194,52 @@ fn a_full_table_forgets_the_awake_first_and_then_the_longest_asleep() {
     bench.advance(bench.shard.next() + 1);
     let mut kept = Vec::new();
     for _ in 0..3 {
-        bench.sleepers.saved_before = None;
         bench.restart(Millis::MIN);
         kept.push(["first", "second", "awake"].map(|it| bench.sleepers.table.has_rest(it)));
-        bench.room.bytes_max.store(bench.sleepers.table.bytes() - 1, Relaxed);
+        bench.sleepers.room.bytes_max = bench.sleepers.table.bytes() - 1;
     }
     assert_eq!(kept, [[true; 3], [true, true, false], [false, true, false]]);
+}
+
+#[test]
+fn a_full_table_forgets_the_earlier_rests_of_slow_trackers_before_any_sleeper() {
+    let mut bench = Bench::new(Settings::default());
+    bench.park(&["asleep"]);
+    (0..6).for_each(|_| bench.park(&["slow"]));
+    bench.sleepers.room.bytes_max = bench.sleepers.table.bytes() - 1;
+    bench.restart(Millis::MIN);
+    assert_eq!([bench.rest("asleep").len(), bench.rest("slow").len()], [2, 3]);
+}
+
+#[test]
+fn late_fixes_of_ever_new_vehicles_push_out_no_sleeper() {
+    let mut bench = Bench::new(Settings::default());
+    bench.park(&["asleep"]);
+    bench.sleepers.room.bytes_max = 1_000;
+    let late = fix(bench.settings.start_of(bench.shard.next() - 20));
+    (0..100).for_each(|number| bench.send(&format!("trip-{number}"), late));
+    bench.advance(bench.shard.next() + 1);
+    bench.restart(Millis::MIN);
+    assert!((900..=1_000).contains(&bench.sleepers.table.bytes()));
+    assert_eq!(bench.rest("asleep").len(), 2);
+}
+
+#[test]
+fn a_panic_costs_one_row_or_the_table_and_is_counted() {
+    let mut bench = Bench::new(Settings::default());
+    bench.park(&["sound", "broken"]);
+    let mut rows = PairsWriter::default();
+    rows.push((b"broken", &[0xff]));
+    let extract = decode(&encode_large(&(rows.finish(), Vec::<Erasure>::new())));
+    bench.sleepers.defer(|table| table.load(extract));
+    assert_eq!((bench.rest("broken").len(), bench.sleepers.faults()), (0, 1));
+    bench.restart(Millis::MIN);
+    assert!(bench.sleepers.table.has_row(b"sound") && !bench.sleepers.table.has_row(b"broken"));
+
+    bench.sleepers.defer(|_| panic!("a fault"));
+    bench.park(&["later"]);
+    assert_eq!([bench.rest("sound").len(), bench.rest("later").len()], [0, 2]);
+    assert_eq!(bench.sleepers.faults(), 1);
 }
 
 /// N25.
@@ -230,7 +269,9 @@ fn most_checkpoints_have_only_the_rows_that_have_changed() {
     assert!(bench.sleepers.table.bytes() < 60 * fleet.len());
     bench.park(&["another"]);
     bench.restart(Millis::MIN);
-    assert!(bench.parts[0].len() < 50 * fleet.len() && bench.parts[1].len() < 60);
+    assert!(
+        bench.parts[0].len() < 50 * fleet.len() && bench.parts[1].len() < 60 + size_of::<Room>()
+    );
     assert_eq!([bench.rest("truck-7").len(), bench.rest("another").len()], [2, 2]);
 }
 
@@ -278,10 +319,10 @@ fn what_the_table_costs() {
     });
     timed("a whole checkpoint", &mut |bench| {
         let bounds = (bench.shard.next(), Millis::MIN);
-        bench.parts = vec![bench.sleepers.capture(bounds, true, bench.room.clone())().into()];
+        bench.parts = vec![bench.sleepers.capture(bounds, true)().into()];
     });
     timed("a restore", &mut |bench| {
         bench.sleepers =
-            Sleepers::restore(bench.settings, &bench.parts, bench.shard.next()).unwrap();
+            Sleepers::restore(bench.settings, bench.parts.clone(), bench.shard.next()).unwrap();
     });
 }
