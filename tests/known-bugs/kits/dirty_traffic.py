@@ -5,7 +5,6 @@ dirty_traffic.py check FILE     fails unless the CSV export on standard input ha
 """
 
 import collections
-import datetime
 import itertools
 import json
 import random
@@ -58,7 +57,7 @@ def send(urls):
 def check(path):
     stored = collections.Counter()
     for vehicle, at, *_ in (row.split(",") for row in sys.stdin if row.startswith("dirty-")):
-        stored[f"{vehicle},{round(datetime.datetime.fromisoformat(at).timestamp() * 1000)}"] += 1
+        stored[f"{vehicle},{round(float(at) * 1000)}"] += 1
     confirmed = set(open(path).read().split())
     wrong = sorted((row, stored[row]) for row in confirmed if stored[row] != 1)
     if wrong or len(confirmed) < 10 * FLEET:

@@ -58,8 +58,8 @@ fn opens_whole(name: &str, nodes: u16, flags: &str) {
     let export = site.run(&format!("export --late --url {url}"));
     let stored = BTreeSet::from_iter(export.lines().filter_map(|row| {
         let (vehicle, rest) = row.split_once(',')?;
-        let time: jiff::Timestamp = rest.split(',').next()?.parse().ok()?;
-        Some(format!("{vehicle},{}", time.as_millisecond()))
+        let time_s: f64 = rest.split(',').next()?.parse().ok()?;
+        Some(format!("{vehicle},{}", (time_s * 1e3).round()))
     }));
     let confirmed = BTreeSet::from_iter(site.read("confirmed").lines().map(String::from));
     assert!(confirmed.len() > 3 && stored.is_superset(&confirmed), "{export}");

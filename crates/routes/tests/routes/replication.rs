@@ -194,7 +194,7 @@ fn vehicles_with_one_hash_give_outcomes_that_every_copy_can_apply() {
         let (early, fleet) = (Unfinished::new(&fleets[0], slice), Colliding(&fleets[0]));
         let mut made = trips.assess(slice, &Colliding(&early), knowledge);
         trips.revise(&mut made, &fleet, knowledge);
-        looks += made.lesson().census.travelling;
+        looks += made.lesson().census().travelling;
         trips.advance(&trips.outcome(&made, &fleet, knowledge));
         assert!(Trips::load(&trips.save()).unwrap() == *trips, "slice {slice}");
         Vec::new()
