@@ -33,7 +33,7 @@ jamming and backlog, the yard (60 to 600 m), and the instant of the plan. Half o
 
 Each theft is played with and without its backlog, and counts as missed if either is. No other rate in `docs/quality.md` moved.
 
-An earlier tester's [sixteen stories](../tests/known-bugs/stress/sleepers-and-thefts.py), of 4,800 trucks, were not used in the design. Missed thefts fell from 23 to 8.
+An earlier tester's [sixteen stories](../tests/known-bugs/stress/fixed/sleepers-and-thefts.py), of 4,800 trucks, were not used in the design. Missed thefts fell from 23 to 8.
 False exits rose from 160 to 235, nearly all at 30 or 60 s. Each is a truck that fell silent just after driving out, and got its plan in that silence.
 
 ## The design

@@ -10,7 +10,7 @@ Of the open ones, 36 have an expected failure in CI, some for only a part. T10 a
 - **Impossible** needs two cases with the same input that demand different answers.
 - **Not a bug** breaks no promise of the brief or of 0.6.0's manual, or is only something untried. A limit that was written down later settles no row.
 - A **lead** was seen or suspected, but has no reproduction. It may be real.
-- *Listed* says whether [the known issues](../docs/known-issues.md) name what is left, or only link to its *rate*. *Test* names an expected failure that CI runs.
+- *Listed* says whether the known issues of that time named what is left, or only linked to its *rate*. *Test* names an expected failure that CI runs.
 
 ## Lost data, or erased data that comes back
 

@@ -112,7 +112,7 @@ A truck that turns sharply at the gate and falls silent within 300 m also still 
 
 ## A second tester
 
-Another tester (a model) wrote [sixteen stories](../tests/known-bugs/stress/sleepers-and-thefts.py) for 4,800 trucks, in yards of 80 to 400 m at any angle, with 3 or 8 m of noise.
+Another tester (a model) wrote [sixteen stories](../tests/known-bugs/stress/fixed/sleepers-and-thefts.py) for 4,800 trucks, in yards of 80 to 400 m at any angle, with 3 or 8 m of noise.
 They pull and brake at 1 m/s². A wild fix is 80 to 300 m off in any direction. Wrong answers, after the fix of [N853](bugs/N853-wild-fix-hides-a-fresh-arrival.md), which mended two:
 
 | story | a fix every 1 to 5 s | 10 or 15 s | 20 to 60 s |

@@ -21,4 +21,4 @@ vehicles crowd out the fixes of the known ones, and it saved 14 million in 140 s
 
 **It came back.** Later the script failed again: the three nodes reached 2,309, 2,299 and 2,281 MiB, where 2,304 are allowed, and the peaks were still rising after 140 s. A second run reached 2,342 MiB. Both were on a busy machine.
 The likely reason is that the sender no longer lets refused vehicles crowd out the known ones, so the nodes now carry a full fleet and the flood of repeats.
-A node now [sets its fixed costs aside](../reservation.md) first, and `tests/known-bugs/stress/F50-large-fleet-passes-memory.py` peaked at 2,137 MiB in one run.
+A node now [sets its fixed costs aside](../reservation.md) first, and `tests/known-bugs/stress/fixed/F50-large-fleet-passes-memory.py` peaked at 2,137 MiB in one run.

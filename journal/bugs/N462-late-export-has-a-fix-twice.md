@@ -15,4 +15,4 @@ State: fixed, as far as the input allows: see [readers and tokens](../readers-an
 **Cost.** None.
 
 **What is left.** If only the timely stream's request for the status times out, it also gives files that have expired and are not yet deleted, and their repeats are there too.
-A second tester showed that by pausing the coordinator: `tests/known-bugs/stress/N462-*.py`, which CI does not run, since it can miss the moment. Both streams need one start, which changes the service's interface.
+A second tester showed that by pausing the coordinator: `tests/known-bugs/stress/fixed/N462-*.py`, which can miss the moment. Both streams need one start, which changes the service's interface.

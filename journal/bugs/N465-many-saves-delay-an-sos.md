@@ -8,4 +8,4 @@ State: fixed by [the ledger of alarms](../alarm-ledger.md)
 
 **Cause,** by reading. `Assignments::given` expands every replaced plan for every tagged vehicle after each change, and `urgent.rs::guarded` waits for that.
 
-**Script.** `tests/known-bugs/stress/N465-*.py`. It goes by the machine's speed, so CI does not run it.
+**Script.** `tests/known-bugs/stress/fixed/N465-*.py`. CI runs it by itself, since it goes by the machine's speed.

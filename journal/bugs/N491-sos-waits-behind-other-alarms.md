@@ -23,4 +23,4 @@ An entry does not say which token sent its row, and those beyond the 4,000 that 
 
 **To try.** A second cursor for the entries whose alert `has_sos`, which goes first. Among those, take tokens or tenants in turn.
 
-**Script.** `tests/known-bugs/stress/N491-*.py`. They go by the machine's speed, so CI does not run them.
+**Script.** `tests/known-bugs/stress/fixed/N491-*.py`. CI runs each by itself, since they go by the machine's speed.

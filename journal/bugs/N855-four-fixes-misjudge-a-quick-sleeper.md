@@ -2,7 +2,7 @@
 
 State: fixed. Found by an independent tester (a model); [the sleepers' entry](../sleepers.md#a-second-tester) has the table.
 
-**Steps.** Run [the script](../../tests/known-bugs/stress/sleepers-and-thefts.py) with `LIST="last two wild"` or `LIST="left straight"`. Each truck gets its plan while it is silent, and wakes far away.
+**Steps.** Run [the script](../../tests/known-bugs/stress/fixed/sleepers-and-thefts.py) with `LIST="last two wild"` or `LIST="left straight"`. Each truck gets its plan while it is silent, and wakes far away.
 
 | with a fix every 1 to 5 s | wrong |
 |---|---|

@@ -23,7 +23,10 @@ def feed(cluster, node=None, after=None, query="warnings=true"):
 
 
 class RelayedCluster(Cluster):
-    """Its nodes reach each other through relays on $PORT+40+i. A link in `cut` passes nothing, and says nothing."""
+    """Its nodes reach each other through relays on $PORT+40+i. A link in `cut` passes nothing, and says nothing.
+
+    A frozenset of two nodes cuts both ways, and a tuple only from the first to the second.
+    """
 
     def __init__(self, port, nodes=3, **more):
         super().__init__(port, **more)
@@ -58,14 +61,14 @@ class RelayedCluster(Cluster):
             return near.close()
         if caller is None:
             return near.close(), far.close()
-        for source, sink in ((near, far), (far, near)):
+        for source, sink, link in ((near, far, (caller, to)), (far, near, (to, caller))):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            background(self._pump, source, sink, frozenset((caller, to)))
+            background(self._pump, source, sink, link)
 
     def _pump(self, source, sink, link):
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 16):
-                while link in self.cut:
+                while link in self.cut or frozenset(link) in self.cut:
                     time.sleep(0.05)
                 sink.sendall(data)
         with contextlib.suppress(OSError):

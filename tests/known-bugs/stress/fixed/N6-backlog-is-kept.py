@@ -7,7 +7,6 @@ times, and send every tenth request twice. With --control there is no backlog.
 
 import collections, json, os, struct, subprocess, sys, time
 
-sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 from stress_kit import BIN, CONTROL, Cluster, background, give_up, log
 
 VEHICLES, DURATION_S = int(os.environ.get("VEHICLES", "100000")), os.environ.get("DURATION_S", "180")
