@@ -184,16 +184,25 @@ fn reads_follow_the_vehicles() {
             }
         };
         tokio::select! { biased; () = moves => {} () = read => {} }
-        let mut recording = Recording::default();
+        let (mut recording, mut exported) = (Recording::default(), BTreeMap::new());
         let export = node.export(0, TIME_END_MS).await.unwrap();
         for batch in export.try_collect::<Vec<_>>().await.unwrap() {
-            batch.iter().for_each(|(vehicle, fix, at_ms)| recording.add(vehicle, [(fix, at_ms)]));
+            for (vehicle, fix, at_ms) in batch.iter() {
+                recording.add(vehicle, [(fix, at_ms)]);
+                exported.insert((Vehicle::from_utf8_lossy(vehicle), fix.time_ms), fix);
+            }
         }
         assert!(answers.iter().filter(|it| it.0.tracks.len() == fleet.len()).count() > 100);
         for ((found, ask), mut tracks) in answers.into_iter().zip(tracks) {
             let expected = recording.answer(&settings, &ask);
             tracks.retain(|(_, track)| !track.is_empty());
-            let expected_tracks = expected.all_tracks();
+            // Evidence is thinned, and tracks are not.
+            let mut expected_tracks = BTreeMap::<_, Vec<_>>::new();
+            for ((vehicle, time_ms), fix) in &exported {
+                if fleet.contains(vehicle) && ask.times_ms.contains(time_ms) {
+                    expected_tracks.entry(vehicle.clone()).or_default().push(*fix);
+                }
+            }
             assert_eq!((&found.tracks, found.around), (&expected.tracks, expected.around));
             assert_eq!(tracks, Vec::from_iter(expected_tracks));
         }
@@ -333,7 +342,8 @@ fn a_stated_accuracy_is_read_back_before_and_after_its_fix_is_filed_or_moved() {
             let mut fix = Fix::new(cluster.now_ms(), Point::from_degrees(1.0, 1.0));
             fix.state_accuracy(100 * accuracy_m);
             assert_eq!(offer(&cluster, &fleet, fix).await, [Verdict::Saved; 12]);
-            sleep(seconds(0.1)).await;
+            // Evidence has about one fix a second.
+            sleep(seconds(1.1)).await;
         }
         let slice = settings.slice_of(cluster.now_ms());
         let (times_ms, vehicles) =
