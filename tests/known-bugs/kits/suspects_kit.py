@@ -23,10 +23,7 @@ def feed(cluster, node=None, after=None, query="warnings=true"):
 
 
 class RelayedCluster(Cluster):
-    """Its nodes reach each other through relays on $PORT+40+i. A link in `cut` passes nothing, and says nothing.
-
-    A frozenset of two nodes cuts both ways, and a tuple only from the first to the second.
-    """
+    """Its nodes reach each other through relays on $PORT+40+i. A (sender, receiver) in `cut` passes nothing, and says nothing."""
 
     def __init__(self, port, nodes=3, **more):
         super().__init__(port, **more)
@@ -68,7 +65,7 @@ class RelayedCluster(Cluster):
     def _pump(self, source, sink, link):
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 16):
-                while link in self.cut or frozenset(link) in self.cut:
+                while link in self.cut:
                     time.sleep(0.05)
                 sink.sendall(data)
         with contextlib.suppress(OSError):
