@@ -36,4 +36,4 @@ Trackers' requests dropped it at first. They set the alarms of the whole request
 
 - Exports have no accuracy, so that their readers see no new column or bit. `verify` gets it with the repeats. A `scan` of an export can raise an `exit` that the cluster did not.
 - A thief whose fixes state 200 m is raised 170 m later.
-- `entry` and `corridor` do not look at it. A poor fix there still raises the alert.
+- `entry` does [not look at it](bugs/N1072-entry-and-corridor-ignore-the-accuracy.md). A poor fix there still raises the alert.

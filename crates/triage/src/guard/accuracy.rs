@@ -1,5 +1,7 @@
-//! Holds an `exit` against the accuracy that its fixes state. Only the archive has that, so it is read
+//! Holds an `exit` or a `corridor` against the accuracy that its fixes state. Only the archive has that, so it is read
 //! for those that seem to have left, within the same slice.
+//!
+//! An `entry` is not held so. A thief soon gets further out than any accuracy, but may stay in a small zone for good.
 
 use std::f64::consts::TAU;
 
@@ -9,38 +11,50 @@ use convoy_core::{Fix, Millis, Point};
 use super::exit::Exits;
 use super::memo::Memo;
 use super::rule::Finding::Broken;
-use super::rule::Rule;
 use super::scene::Scene;
-use super::{Breach, Inquiry};
+use super::sides::Sides;
+use super::{Breach, Inquiry, corridor};
 use crate::machine::Round;
 
 /// A fix's circle is tried at so many places, on each of so many rings.
 const SPOKES: u32 = 16;
 const RINGS: u32 = 4;
 
-/// An `exit` that the fixes' places alone would raise.
+/// What a rule knew when it was broken. The plan may have ended by the slice's end.
+pub enum Bounds {
+    Zones(Exits),
+    Corridors(Sides),
+}
+
+/// A breach that the fixes' places alone would raise.
 pub struct Leaving {
     pub(super) breach: Breach,
     /// The time of the fix that showed it.
     pub(super) seen_ms: Millis,
-    /// At that time. The plan may have ended by the slice's end.
-    pub(super) exits: Exits,
+    pub(super) bounds: Bounds,
     /// Through the slice's end.
     pub(super) track: Vec<Fix>,
+}
+
+/// Places all over the circle of a fix's accuracy, if it states one.
+pub(super) fn circle(fix: &Fix) -> impl Iterator<Item = Point> {
+    let rings = fix.accuracy_m().into_iter().flat_map(|accuracy_m| {
+        (1..=RINGS).map(move |ring| f64::from(accuracy_m) * f64::from(ring) / f64::from(RINGS))
+    });
+    rings.flat_map(move |radius_m| {
+        (0..SPOKES).map(move |spoke| {
+            let (north, east) = (TAU * f64::from(spoke) / f64::from(SPOKES)).sin_cos();
+            fix.point.moved_m([east, north].map(|it| it * radius_m))
+        })
+    })
 }
 
 /// Whether a fix may have been in a zone, by the accuracy that it states. A zone may be too small
 /// for the rings to find it, so the place where the vehicle was secured is tried too.
 pub(super) fn may_be_in(scene: &Scene, zone: &str, fix: &Fix, secured_at: Option<Point>) -> bool {
     let Some(accuracy_m) = fix.accuracy_m().map(f64::from) else { return false };
-    let place = |(ring, spoke): (u32, u32)| {
-        let (north, east) = (TAU * f64::from(spoke) / f64::from(SPOKES)).sin_cos();
-        fix.point
-            .moved_m([east, north].map(|it| it * accuracy_m * f64::from(ring) / f64::from(RINGS)))
-    };
-    let rings = (1..=RINGS).flat_map(|ring| (0..SPOKES).map(move |spoke| (ring, spoke))).map(place);
     let secured_at = secured_at.filter(|it| it.distance_m(fix.point) <= accuracy_m);
-    secured_at.into_iter().chain(rings).any(|it| scene.holds(zone, it))
+    secured_at.into_iter().chain(circle(fix)).any(|it| scene.holds(zone, it))
 }
 
 impl Round {
@@ -82,20 +96,19 @@ impl Round {
     /// Judges the slice's fixes again, from the one that showed it.
     fn sure_exit(
         &self,
-        Leaving { breach: (vehicle, ..), seen_ms, mut exits, track }: Leaving,
+        Leaving { breach: (vehicle, rule, ..), seen_ms, mut bounds, track }: Leaving,
     ) -> Option<Breach> {
         let orders = self.orders(&vehicle);
         let memo = Memo::new(&track);
         let end = Scene { memo: Some(&memo), ..Scene::new(self, &orders, &track) };
         for (index, fix) in track.iter().enumerate().filter(|it| it.1.time_ms >= seen_ms) {
             let scene = Scene { now_ms: fix.time_ms, track: &track[..=index], ..end };
-            if let Some(Broken(first, words)) = exits.judge_again(&scene) {
-                return Some((
-                    vehicle.clone(),
-                    Rule::Exit,
-                    Fix::new(first.time_ms, first.point),
-                    words,
-                ));
+            let finding = match &mut bounds {
+                Bounds::Zones(exits) => exits.judge_again(&scene),
+                Bounds::Corridors(alerts) => alerts.new_breach(&scene, corridor::see(&scene)),
+            };
+            if let Some(Broken(first, words)) = finding {
+                return Some((vehicle, rule, Fix::new(first.time_ms, first.point), words));
             }
         }
         None

@@ -3,13 +3,14 @@
 //! Only fixes from before the slice's end are judged. Those have all arrived by its close, so no delay
 //! that ingest allows changes a finding.
 
+use std::collections::BTreeMap;
+
 use convoy_core::evidence::Evidence;
 use convoy_core::{Fix, Millis, Vehicle};
 
-use super::accuracy::Leaving;
+use super::accuracy::{Bounds, Leaving};
 use super::asleep::Past;
 use super::dark::DARK_MS_DEFAULT;
-use super::exit::Exits;
 use super::memo::Memo;
 use super::rule::Finding::{self, Broken, IfLonely, Kept};
 use super::rule::{Rule, graver};
@@ -33,8 +34,8 @@ struct Findings {
     back_in_zone: Returns,
     /// The time of the fix after which the open `dark` alert began.
     dark_since_ms: Option<Millis>,
-    /// The time of the first fix that showed an exit, and what was secured then.
-    exits: Option<(Millis, Exits)>,
+    /// Of `exit` and `corridor`, the time of the first fix that broke it, and what it knew then.
+    bounds: BTreeMap<Rule, (Millis, Bounds)>,
 }
 
 impl Findings {
@@ -95,12 +96,19 @@ impl Guard {
         self.take_gap(&gap, found);
         self.contact.hear(fix);
         let detour = corridor::follow(&mut self.detours, scene, true, &mut found.back_on_route);
+        if detour.is_some() {
+            let bounds = Bounds::Corridors(self.detours.clone());
+            found.bounds.entry(Rule::Corridor).or_insert((fix.time_ms, bounds));
+        }
         found.note(scene, Rule::Corridor, detour);
         self.exits.check_alibis(scene);
         self.exits.settle(scene, self.trace.stand);
         let exit = self.exits.follow(scene, true, &mut found.back_in_zone);
         if exit.is_some() {
-            found.exits.get_or_insert_with(|| (fix.time_ms, self.exits.clone()));
+            found
+                .bounds
+                .entry(Rule::Exit)
+                .or_insert((fix.time_ms, Bounds::Zones(self.exits.clone())));
         }
         found.note(scene, Rule::Exit, exit);
         found.note(scene, Rule::Leap, self.twin.follow(scene));
@@ -251,10 +259,9 @@ impl State {
                 IfLonely(fix, words) => {
                     self.doubt(round, (vehicle.clone(), rule, fix, words), guard)
                 }
-                Broken(fix, words) if rule == Rule::Exit => {
-                    let (seen_ms, exits) = found.exits.take().expect("each exit notes it");
+                Broken(fix, words) if let Some((seen_ms, bounds)) = found.bounds.remove(&rule) => {
                     let (breach, track) = ((vehicle.clone(), rule, fix, words), track.clone());
-                    round.patrol.exits.push(Leaving { breach, seen_ms, exits, track });
+                    round.patrol.exits.push(Leaving { breach, seen_ms, bounds, track });
                 }
                 Broken(fix, words) => {
                     guard.limited.extend(is_wait.then_some(rule));

@@ -6,6 +6,11 @@ use super::rule::Finding::{self, Kept};
 use super::scene::Scene;
 use super::sides::{Returns, Sides};
 
+/// What each side finds of its last fixes.
+pub fn see(scene: &Scene) -> [Option<Finding>; 2] {
+    [scene.strictly(|it| it.corridor(false)), scene.corridor(true)]
+}
+
 /// Gives a breach that no alert tells of. Only a new fix can be one.
 pub fn follow(
     alerts: &mut Sides,
@@ -13,7 +18,7 @@ pub fn follow(
     is_new_fix: bool,
     returns: &mut Returns,
 ) -> Option<Finding> {
-    let findings = [scene.strictly(|it| it.corridor(false)), scene.corridor(true)];
+    let findings = see(scene);
     // Near its edge, a corridor is neither kept nor broken.
     let is_inside = |side| {
         let holds = |fix: &Fix| scene.is_in_corridor(side == 1, fix.point, 1.0);

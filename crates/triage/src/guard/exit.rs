@@ -119,9 +119,8 @@ impl Exits {
 
     /// What a fix shows of the sides that were found broken in this slice.
     pub fn judge_again(&mut self, scene: &Scene) -> Option<Finding> {
-        let findings = self.see(scene).into_iter().zip(self.alerts.0);
-        let new = findings.filter(|it| it.1 == Some(scene.round.slice));
-        new.filter_map(|it| it.0).find(|it| matches!(it, Broken(..)))
+        let findings = self.see(scene);
+        self.alerts.new_breach(scene, findings)
     }
 
     /// Gives a breach that no alert tells of. Only a new fix can be one.

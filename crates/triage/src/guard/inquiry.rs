@@ -29,7 +29,7 @@ pub enum Inquiry {
     Company(Vec<Doubt>),
     /// How some trackers came to repeat a position.
     Repeats,
-    /// How accurate the fixes are of some that seem to have left their secure zones.
+    /// How accurate the fixes are of some that seem to have left their secure zones or corridors.
     Exits(Vec<Leaving>),
 }
 

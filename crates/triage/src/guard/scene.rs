@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use convoy_core::{Fix, Millis, Point};
 
+use super::accuracy::circle;
 use super::memo::{Memo, Question};
 use super::plan::{Corridor, Plan};
 use super::rule::Finding::{self, Broken, Kept};
@@ -187,14 +188,14 @@ impl<'a> Scene<'a> {
         let Some(width_m) = self.corridors(of_tenant).map(|it| it.width_m).min() else {
             return Some(Kept);
         };
-        let is_in = |fix: &Fix, part| {
-            self.is_in_corridor(of_tenant, fix.point, part) || self.may_stand_at(fix.point)
-        };
+        let is_in =
+            |place, part| self.is_in_corridor(of_tenant, place, part) || self.may_stand_at(place);
         let few = self.last_few()?;
-        if few.iter().all(|it| is_in(it, BACK_PART)) {
+        if few.iter().all(|it| is_in(it.point, BACK_PART)) {
             return Some(Kept);
         }
         let words = || format!("it is over {} m from its planned route", width_m / 2);
-        few.iter().all(|it| !is_in(it, 1.0)).then(|| Broken(few[0], words()))
+        let is_out = |fix: &Fix| !is_in(fix.point, 1.0) && !circle(fix).any(|it| is_in(it, 1.0));
+        few.iter().all(is_out).then(|| Broken(few[0], words()))
     }
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use convoy_core::{Fix, Slice};
 use serde::{Deserialize, Serialize};
 
-use super::rule::Finding::{self, Kept};
+use super::rule::Finding::{self, Broken, Kept};
 use super::scene::Scene;
 
 /// When each side's open alert was born.
@@ -25,6 +25,12 @@ impl Sides {
     pub fn adopt(&mut self, open: impl Iterator<Item = Slice> + Clone) {
         let stray = open.clone().find(|it| !self.sustain(*it));
         self.0 = self.0.map(|born| open.clone().find(|it| Some(*it) == born).or(stray));
+    }
+
+    /// Of each side's finding, a breach of one that was found broken in this slice.
+    pub fn new_breach(&self, scene: &Scene, findings: [Option<Finding>; 2]) -> Option<Finding> {
+        let new = findings.into_iter().zip(self.0).filter(|it| it.1 == Some(scene.round.slice));
+        new.filter_map(|it| it.0).find(|it| matches!(it, Broken(..)))
     }
 
     /// Takes each side's finding, and gives a breach that no alert tells of. Only a new fix can be one.

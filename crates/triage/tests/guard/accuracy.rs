@@ -1,16 +1,23 @@
 //! Fixes that state their accuracy, in and around a secure yard.
 
 use convoy_core::Fix;
-use convoy_triage::{Entry, Local};
+use convoy_triage::{Corridor, Entry, Local};
 
-use super::stage::{Story, breaches, in_words, place};
-use super::{motorway, planned, securing};
+use super::stage::{Orders, Story, breaches, in_words, place};
+use super::{forbidding, motorway, planned, securing};
 
 /// A truck in a square yard, whose fixes from 300 s on lie where `drift` says, with that accuracy.
 fn play(half_m: i32, every_s: usize, drift: impl Fn(i64) -> ([f64; 2], i64)) -> Vec<Entry> {
     let yard = ("yard", [-half_m, -half_m, half_m, half_m]);
-    let story =
-        Story::new(0, motorway(), planned(&[yard], |it| it.secure_zones = vec!["yard".into()]));
+    play_under(planned(&[yard], |it| it.secure_zones = vec!["yard".into()]), every_s, drift)
+}
+
+fn play_under(
+    orders: Orders,
+    every_s: usize,
+    drift: impl Fn(i64) -> ([f64; 2], i64),
+) -> Vec<Entry> {
+    let story = Story::new(0, motorway(), orders);
     let row = |s: i64| {
         let (at, accuracy_m) = if s < 300 { ([0.0; 2], 5) } else { drift(s - 300) };
         let mut fix = Fix::new(1_000 * s, place(at.map(|m| m + (s % 7) as f64 / 10.0)));
@@ -72,4 +79,40 @@ fn an_exit_whose_fixes_state_an_accuracy_is_raised_though_its_plan_ends_in_the_s
     local.fixes.add(b"v0", (0..500).map(row));
     let entries = Vec::from_iter((0..40).flat_map(|slice| story.take(&mut local, slice)));
     assert_eq!(in_words(&entries), "exit /exit");
+}
+
+/// Its fixes lie so far north for 70 s.
+fn after_a_drift(orders: &Orders, every_s: usize, north_m: f64, accuracy_m: i64) -> String {
+    let drift = |s| if s < 70 { ([0.0, north_m], accuracy_m) } else { ([0.0; 2], 5) };
+    in_words(&play_under(orders.clone(), every_s, drift))
+}
+
+#[test]
+fn a_drift_leaves_the_corridor_only_if_its_accuracy_reaches_neither_that_nor_a_stop_zone() {
+    let along = |north_m| {
+        let line = [[-900.0, north_m], [900.0, north_m]].map(place);
+        planned(&[("customer", [-40, -40, 40, 40])], |it| {
+            (it.corridor, it.stop_zones) =
+                (Some(Corridor::new(&line, 200)), vec!["customer".into()]);
+        })
+    };
+    for every_s in [1, 10, 30] {
+        for (route_m, north_m, accuracy_m, owed) in [
+            (0.0, 180.0, 150, ""),
+            (0.0, 180.0, 6, "corridor /corridor"),
+            (0.0, 280.0, 150, "corridor /corridor"),
+            (-5_000.0, 150.0, 150, ""),
+            (-5_000.0, 150.0, 50, "corridor /corridor"),
+        ] {
+            let found = after_a_drift(&along(route_m), every_s, north_m, accuracy_m);
+            assert_eq!(found, owed, "every {every_s} s, {north_m} m, {accuracy_m} m");
+        }
+    }
+}
+
+/// A truck that is taken into a shed beside its place gives the same fixes.
+#[test]
+#[should_panic(expected = "N1072")]
+fn open_n1072_a_drift_into_a_forbidden_zone_within_its_accuracy_is_no_entry() {
+    assert_eq!(after_a_drift(&forbidding([-50, 60, 50, 160]), 10, 110.0, 150), "", "N1072");
 }
