@@ -52,6 +52,8 @@ So late positions matter until the plan begins, and never after. That costs a ne
 The checks of a truck's course stayed. For a quick tracker the input does tell, and without them N663 and N855 would be back. That was not run.
 
 Securing runs before each fix and once a slice, and walks a track at most once for each zone. A secured truck costs one look at its plans.
+`scan` of a port of 40,000 trucks with plans, half of them secured and half asleep, took 18.7 and 19.1 s of CPU for 700 s, against 15.1 and 17.8 s before.
+The machine was busy, and the new build had other changes to triage and detection too. Neither raised a guard's alert, and both took under 470 MiB.
 
 ## Options that lost
 
