@@ -16,12 +16,15 @@ use axum::http::Request;
 use convoy_api::tokens::{Entry, List, Scope, generate};
 use convoy_api::{Access, ApiConfig};
 use convoy_core::{Alarms, Fix, FixBatch, Point, Slice};
+use convoy_node::RemoteStore;
+use convoy_replica::sim::DiskImage;
 use convoy_service::wire::{Cursor, Reset, WAY_ON};
 use convoy_service::{Order, Service};
-use convoy_simulation::backups::{back_up, restart_from};
+use convoy_simulation::backups::{back_up, images_of, restart_from};
 use convoy_simulation::cluster::Cluster;
 use convoy_simulation::traffic::{Clients, deliver};
 use convoy_simulation::{runner, seconds};
+use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -34,6 +37,8 @@ use crate::Dispatch;
 /// Of each, every second one is a tenant's.
 const CONVOYS: usize = 8;
 const TRUCKS: usize = 8;
+/// The end of the URLs whose receivers refuse a notice at first.
+const PICKY: &str = "picky";
 
 /// Each with its ID.
 type Messages = Vec<(String, Value)>;
@@ -41,17 +46,31 @@ type Messages = Vec<(String, Value)>;
 thread_local! {
     /// A simulation has no sockets. This has each URL's messages, on a thread that runs one.
     static POSTED: RefCell<Option<BTreeMap<String, Messages>>> = const { RefCell::new(None) };
+    /// How often each notice has come, by its URL and ID.
+    static ATTEMPTS: RefCell<BTreeMap<(String, String), u32>> = RefCell::default();
 }
 
-/// Takes a webhook's message, if this thread runs this test.
-pub fn takes(url: &str, id: &str, body: &[u8]) -> bool {
-    POSTED.with_borrow_mut(|posted| {
-        let Some(posted) = posted else { return false };
-        let (taken, mut body) = (posted.entry(url.into()).or_default(), json_of(body));
-        if taken.iter().all(|(known, _)| known != id) {
-            taken.push((id.into(), body["data"].take()));
+/// Answers a webhook's message, if this thread runs this test.
+///
+/// Some receivers are slow to take a notice, so that an alarm could overtake it. Others refuse it at first.
+pub async fn receive(url: &str, id: &str, body: &[u8]) -> Option<Result<(), String>> {
+    POSTED.with_borrow(|posted| posted.as_ref().map(drop))?;
+    let data = json_of(body)["data"].take();
+    if data["type"] == "alerts.voided" {
+        sleep(seconds(0.5)).await;
+        let count = |all: &mut BTreeMap<_, u32>| {
+            *all.entry((url.into(), id.into())).and_modify(|it| *it += 1).or_insert(1)
+        };
+        if url.ends_with(PICKY) && ATTEMPTS.with_borrow_mut(count) <= 3 {
+            return Some(Err("it answered 500".into()));
         }
-        true
+    }
+    POSTED.with_borrow_mut(|posted| {
+        let taken = posted.as_mut()?.entry(url.into()).or_default();
+        if taken.iter().all(|(known, _)| known != id) {
+            taken.push((id.into(), data));
+        }
+        Some(Ok(()))
     })
 }
 
@@ -246,22 +265,25 @@ fn held<'a>(events: impl IntoIterator<Item = &'a Value>, last: Slice) -> Open {
     open
 }
 
-/// Likewise for a webhook's receiver.
+/// Likewise for a webhook's receiver. It takes the rule of `alerts.voided` at its word: any start of an
+/// alert can void it.
 fn held_by_receiver<'a>(
     messages: impl IntoIterator<Item = &'a (String, Value)>,
     last: Slice,
 ) -> Open {
-    let mut open = BTreeMap::<_, (&str, Slice)>::new();
+    let mut open = BTreeMap::<_, Vec<(&str, Slice)>>::new();
     for (id, data) in messages {
         let timeline = id.split('_').next().unwrap();
         let slice = data["released"]["slice"].as_i64().or(data["slice"].as_i64()).unwrap();
         match (data["type"].as_str().unwrap(), turn(data)) {
             _ if slice > last => {}
-            ("alerts.voided", _) => open.retain(|_, told| told.0 == timeline || told.1 < slice),
+            ("alerts.voided", _) => {
+                open.retain(|_, starts| starts.iter().all(|it| it.0 == timeline || it.1 < slice))
+            }
             ("groups.restarted", _) => open.retain(|(_, id): &(String, String), _| {
                 id.split('-').next().unwrap().parse().ok().is_none_or(|born: Slice| born >= slice)
             }),
-            (_, Some((key, true))) => _ = open.insert(key, (timeline, slice)),
+            (_, Some((key, true))) => open.entry(key).or_default().push((timeline, slice)),
             (_, Some((key, false))) => _ = open.remove(&key),
             _ => {}
         }
@@ -308,6 +330,7 @@ async fn go_back(fronts: &Fronts, random: &mut StdRng, will_be_lost: &AtomicBool
 /// Returns the outlets that would have been wrong without a notice, or without the restated starts.
 async fn story(seed: u64) -> BTreeSet<String> {
     POSTED.set(Some(BTreeMap::new()));
+    ATTEMPTS.take();
     let (cluster, mut random) = (Cluster::found(seed, 3).await, StdRng::seed_from_u64(seed));
     cluster.heal().await;
     let (fronts, end) = (Fronts::new(&cluster), Arc::<Mutex<Option<Slice>>>::default());
@@ -400,4 +423,120 @@ fn whoever_has_passed_a_reset_holds_what_the_cluster_has_open() {
         "the stories are too mild to notice each planted fault: {faults:?}"
     );
     assert!(families.len() >= 5, "too few kinds of alerts were open: {families:?}");
+}
+
+/// A story of a few presses, with a sound and a picky receiver of each kind of endpoint.
+struct Pagers {
+    cluster: Arc<Cluster>,
+    fronts: Arc<Fronts>,
+}
+
+impl Pagers {
+    const PATHS: [&str; 4] = [
+        "/v1/webhooks/sound",
+        "/v1/webhooks/picky",
+        "/v1/tenant-webhooks/sound",
+        "/v1/tenant-webhooks/picky",
+    ];
+
+    async fn new(cluster: Arc<Cluster>) -> Self {
+        POSTED.set(Some(BTreeMap::new()));
+        ATTEMPTS.take();
+        cluster.heal().await;
+        let fronts = Fronts::new(&cluster);
+        for path in Self::PATHS {
+            fronts.change("PUT", path, json!({ "url": format!("http://localhost{path}") })).await;
+        }
+        sleep(seconds(20.0)).await;
+        Self { cluster, fronts }
+    }
+
+    /// In a truck of each tenant.
+    async fn press(&self, truck: &str) {
+        let (mut batch, fix) =
+            (FixBatch::default(), Fix::new(self.cluster.now_ms(), Point::from_degrees(1.0, 1.0)));
+        for tenant in ["sound", PICKY] {
+            let vehicle = format!("{tenant}::{truck}");
+            batch.push(vehicle.as_bytes(), &Fix { alarms: Alarms::SOS, ..fix }).unwrap();
+        }
+        deliver(self.cluster.clone(), Arc::default(), batch, 0).await;
+        sleep(seconds(4.0)).await;
+    }
+
+    async fn start_from(&self, images: &[DiskImage]) {
+        (0..3).for_each(|index| self.fronts.crash(index));
+        restart_from(&self.cluster, images).await;
+        self.fronts.start();
+        self.cluster.until("there are three copies", Cluster::is_redundant).await;
+        sleep(seconds(4.0)).await;
+    }
+
+    async fn take_over(&self) {
+        let take_over = Order::TakeOver { without_lease: false, accept_loss: true };
+        self.cluster.node(0).unwrap().order(take_over).await.unwrap();
+        sleep(seconds(8.0)).await;
+    }
+
+    fn messages(path: &str) -> Messages {
+        POSTED.with_borrow(|it| it.as_ref().unwrap()[&format!("http://localhost{path}")].clone())
+    }
+
+    #[track_caller]
+    fn assert_all_hold(&self, trucks: &[&str]) {
+        for path in Self::PATHS {
+            let held = held_by_receiver(&Self::messages(path), Slice::MAX);
+            let held = held.iter().filter(|it| it.0 == "guard");
+            let held = BTreeSet::from_iter(held.flat_map(|it| it.1.rsplit(['-', ':']).next()));
+            assert_eq!(Vec::from_iter(held), trucks, "{path}");
+        }
+    }
+}
+
+#[test]
+fn no_notice_closes_an_sos_that_is_open_after_one_restore_or_two() {
+    runner::run_all(0..2, async |seed| {
+        let pagers = Pagers::new(Cluster::found(seed, 3).await).await;
+        pagers.press("twice").await;
+        let images = back_up(&pagers.cluster, "first").await;
+        pagers.press("twice").await;
+        pagers.press("forgotten").await;
+        pagers.start_from(&images).await;
+        if seed % 2 == 1 {
+            pagers.press("between").await;
+            // A drill with webhooks is never without a problem, which `back_up` would wait for.
+            let backup = Order::Backup { name: "second".into() };
+            pagers.cluster.node(0).unwrap().order(backup).await.unwrap();
+            pagers.start_from(&images_of(&pagers.cluster, 3, "second")).await;
+        }
+        pagers.press("drill").await;
+        pagers.take_over().await;
+        pagers.assert_all_hold(&["between", "drill", "twice"][1 - seed as usize % 2..]);
+        for path in Pagers::PATHS {
+            let messages = Pagers::messages(path);
+            let notices = messages.iter().filter(|it| it.1["type"] == "alerts.voided");
+            assert_eq!(notices.count(), 1, "{path}");
+            let has_early = messages.iter().any(|it| it.0.ends_with("_early"));
+            assert_eq!(has_early, path.ends_with(PICKY), "{path}");
+        }
+    });
+}
+
+#[test]
+fn an_original_that_takes_its_place_back_voids_its_rivals_alerts_and_restates_its_own() {
+    runner::run_all(0..1, async |seed| {
+        let (objects, url) = (Arc::new(InMemory::new()), "s3://fleet/history".into());
+        let store = Some(RemoteStore { objects, url, after_ms: 3_600_000 });
+        let cluster = Cluster::found_with_history(seed, 3, Default::default(), store).await;
+        let pagers = Pagers::new(cluster.clone()).await;
+        let backup = back_up(&cluster, "nightly").await;
+        pagers.press("original").await;
+        let disks = Vec::from_iter(cluster.servers.iter().map(|it| it.disk.image()));
+        pagers.start_from(&backup).await;
+        pagers.take_over().await;
+        pagers.press("rival").await;
+        pagers.assert_all_hold(&["rival"]);
+        pagers.start_from(&disks).await;
+        pagers.take_over().await;
+        pagers.assert_all_hold(&["original"]);
+    });
 }

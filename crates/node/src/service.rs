@@ -319,7 +319,7 @@ impl Service for Node {
 
     async fn descent(&self) -> Result<Descent> {
         let epochs = self.epochs().await?;
-        Ok(crate::history::lineage::descent(&self.histories).await?.with_stale_copies(&epochs))
+        Ok(crate::history::lineage::descent(&self.histories).await?.with_epochs(&epochs))
     }
 
     async fn epochs(&self) -> Result<Vec<Epoch>> {

@@ -7,17 +7,19 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use convoy_service::Result;
 use convoy_service::wire::Cursor;
-use convoy_service::{Descent, Result};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::lane::Gate;
+use super::lane::{Gate, Post};
 use super::message::{Message, Receipt};
 use super::send::Sender;
 use super::state::State;
+use super::timeline::Timeline;
+use super::voided::Voiding;
 
 pub const RETRY_GAP_FIRST: Duration = Duration::from_millis(100);
 const RETRY_GAP_MAX: Duration = Duration::from_secs(15);
@@ -25,13 +27,29 @@ const RETRY_AFTER_MAX: Duration = Duration::from_secs(300);
 
 pub struct Delivery {
     pub sender: Sender,
-    pub descent: Descent,
+    pub timeline: Arc<Timeline>,
     /// The size of the window.
     pub parallel: usize,
     pub gate: Arc<Gate>,
 }
 
 impl Delivery {
+    /// Tries until the receiver has taken the notice that it is owed, from either lane.
+    pub async fn void(&self, state: &mut State<'_>, voiding: &Voiding) -> Result<()> {
+        let post = |it: Post| async move { self.sender.post(&it.id, &it.body).await };
+        let attempt = || async {
+            let _turn = self.gate.acquire().await;
+            voiding.tell(post).await
+        };
+        let mut gap = RETRY_GAP_FIRST;
+        while let Err(failure) = attempt().await {
+            note_failure(state, failure.cause, Vec::new()).await?;
+            back_off(&mut gap, failure.retry_after).await;
+        }
+        note_taken(state, Receipt::default());
+        Ok(())
+    }
+
     /// Starts the messages in order, and never two of one incident at once.
     pub async fn deliver(
         &self,
@@ -73,7 +91,7 @@ impl Delivery {
 
     /// Tries until the receiver takes the message.
     async fn post(&self, message: Message, failures: &watch::Sender<String>) -> Receipt {
-        let (id, mut gap) = (message.webhook_id(&self.descent), RETRY_GAP_FIRST);
+        let (id, mut gap) = (message.webhook_id(&self.timeline.descent), RETRY_GAP_FIRST);
         let attempt = || async {
             let _turn = self.gate.acquire().await;
             self.sender.post(&id, &message.body).await

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::assessed::Latest;
 use super::memory::Entry;
 use super::policy::Notice;
-use super::{restated, voided};
+use super::restated;
 use crate::rules::Rules;
 use crate::triage::ranking::Ranking;
 use convoy_triage::{Assessment, Bygone, Silence};
@@ -196,30 +196,19 @@ impl Writer<'_> {
         self.message(incident, (slice, key), data, ranking)
     }
 
-    /// A start that a reset in slice `now` has sent again, since the slices from `lost_from` on are gone.
-    pub fn of_restated(&self, [lost_from, now]: [Slice; 2], start: &Event) -> Message {
+    /// A start that a reset in slice `now` has sent again, for the timeline that begins at `parting`.
+    pub fn of_restated(&self, [parting, now]: [Slice; 2], start: &Event) -> Message {
         let mut data = self.data(now, start, &Vec::from_iter(start.vehicles().cloned()));
         let (incident, key) = (IncidentId::of(start), restated::release(&mut data));
         let ranking = self.assessed.get(&incident).map(|it| self.ranking(it, false));
         let message = self.message(incident, (now, key), data, ranking);
-        Message { id: (lost_from, message.id.1), sent_in: lost_from, ..message }
+        Message { id: (parting, message.id.1), sent_in: parting, ..message }
     }
 
     pub fn of_restart(&self, losses: &Losses, slice: Slice) -> Message {
-        self.of_no_vehicle(
-            slice,
-            restart::KEY,
-            restart::data(&self.charter.settings, losses, slice),
-        )
-    }
-
-    pub fn of_restore(&self, slice: Slice) -> Message {
-        self.of_no_vehicle(slice, voided::KEY, voided::data(&self.charter.settings, slice))
-    }
-
-    fn of_no_vehicle(&self, slice: Slice, key: &str, data: Value) -> Message {
+        let data = restart::data(&self.charter.settings, losses, slice);
         let incident = IncidentId::from(&GroupId { born: slice, vehicle: Vehicle::default() });
-        self.message(incident, (slice, key.into()), data, None)
+        self.message(incident, (slice, restart::KEY.into()), data, None)
     }
 
     pub fn of_silence(&self, assessment: &Assessment, silence: Silence, now: Slice) -> Message {

@@ -22,6 +22,7 @@ mod runner;
 mod send;
 mod state;
 pub mod tenants;
+mod timeline;
 mod trial;
 mod voided;
 
@@ -29,11 +30,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_service::{Descent, Report, Service, WebhookStatus};
+use convoy_service::{Report, WebhookStatus};
 use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
+use self::timeline::Timeline;
 use crate::Dispatch;
 
 const RETRY_GAP: Duration = Duration::from_millis(50);
@@ -43,33 +45,34 @@ const ENDPOINTS_GAP: Duration = Duration::from_secs(1);
 pub async fn run_endpoints(dispatch: &Arc<Dispatch>) {
     loop {
         let (era, of_tenants) = (dispatch.service.era(), Mutex::default());
+        let timeline = Arc::new(Timeline::read(dispatch.service.clone()).await);
         // The ledger of alarms would use numbers again that the lanes have passed.
         let have_gone_back = async {
             while dispatch.service.era() == era {
                 sleep(ENDPOINTS_GAP).await;
             }
         };
+        let has_parted = async {
+            while !timeline.has_changed().await {
+                sleep(ENDPOINTS_GAP).await;
+            }
+        };
+        let is_live = !timeline.descent.is_drill;
         tokio::select! {
             () = have_gone_back => {}
-            () = run_own(dispatch, &of_tenants) => {}
-            () = tenants::runner::run(dispatch, &of_tenants) => {}
-        }
-    }
-}
-
-/// Waits for as long as the cluster is a drill. No message's ID can be made without the result.
-async fn until_live(service: &dyn Service) -> Descent {
-    loop {
-        match service.descent().await {
-            Ok(descent) if !descent.is_drill => return descent,
-            Ok(_) => sleep(ENDPOINTS_GAP).await,
-            Err(_) => sleep(RETRY_GAP).await,
+            () = has_parted => {}
+            () = run_own(dispatch, &timeline, &of_tenants) => {}
+            () = tenants::runner::run(dispatch, &timeline, &of_tenants), if is_live => {}
         }
     }
 }
 
 /// Keeps one task running for the current version of each endpoint, and reports how they are doing.
-async fn run_own(dispatch: &Arc<Dispatch>, of_tenants: &Mutex<Vec<WebhookStatus>>) {
+async fn run_own(
+    dispatch: &Arc<Dispatch>,
+    timeline: &Arc<Timeline>,
+    of_tenants: &Mutex<Vec<WebhookStatus>>,
+) {
     let (mut tasks, rosters) = (JoinSet::new(), Arc::new(rosters::Rosters::default()));
     let mut running = HashMap::<(String, u64), AbortHandle>::new();
     loop {
@@ -85,10 +88,15 @@ async fn run_own(dispatch: &Arc<Dispatch>, of_tenants: &Mutex<Vec<WebhookStatus>
             }
             !task.is_finished()
         });
-        for endpoint in wanted {
+        for endpoint in wanted.into_iter().filter(|_| !timeline.descent.is_drill) {
             let key = (endpoint.name.clone(), endpoint.version);
             running.entry(key).or_insert_with(|| {
-                tasks.spawn(runner::run(dispatch.clone(), rosters.clone(), endpoint))
+                tasks.spawn(runner::run(
+                    dispatch.clone(),
+                    timeline.clone(),
+                    rosters.clone(),
+                    endpoint,
+                ))
             });
         }
         if let Ok(mut statuses) = endpoints::statuses(&*dispatch.service).await {

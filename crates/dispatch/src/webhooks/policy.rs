@@ -50,6 +50,11 @@ pub struct Filter {
 }
 
 impl Filter {
+    pub fn wants_ends(&self) -> bool {
+        let ends = [EventType::GroupEnded, EventType::RouteEnded, EventType::PaceEnded];
+        self.types.is_empty() || ends.iter().any(|it| self.types.contains(it))
+    }
+
     /// A stored one has its zones' IDs. This has their names.
     pub fn shown(&self, rules: &Rules) -> Self {
         Self { zones: self.zones.iter().map(|it| rules.name_of(it)).collect(), ..self.clone() }

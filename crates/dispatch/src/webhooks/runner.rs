@@ -22,9 +22,11 @@ use super::lane::{self, Gate};
 use super::memory::{HeldEvent, Memory, Next};
 use super::message::{Message, Writer};
 use super::policy::{Judge, Notice, members_in};
+use super::restated;
 use super::rosters::Rosters;
-use super::state::{State, order};
-use super::{restated, voided};
+use super::state::{self, State, order};
+use super::timeline::Timeline;
+use super::voided::{self, Voiding};
 use crate::Dispatch;
 use crate::board::Board;
 use crate::losses::{self, exact_groups, next_with_groups};
@@ -38,18 +40,38 @@ const FEED_WAIT: Duration = Duration::from_secs(10);
 const RESTART_GAP: Duration = Duration::from_millis(200);
 
 /// Runs both of an endpoint's lanes, and returns once it has been changed.
-pub async fn run(dispatch: Arc<Dispatch>, rosters: Arc<Rosters>, endpoint: Stored<Endpoint>) {
+pub async fn run(
+    dispatch: Arc<Dispatch>,
+    timeline: Arc<Timeline>,
+    rosters: Arc<Rosters>,
+    endpoint: Stored<Endpoint>,
+) {
     let (name, version, endpoint) = (endpoint.name, endpoint.version, Arc::new(endpoint.value));
     let parallel = lane::insist(|| endpoints::parallel(&*dispatch.service, &name)).await.into();
     let gate = Arc::new(Gate::new(parallel));
+    let after = lane::insist(|| state::cursor(&*dispatch.service, &name)).await;
+    let after = after.filter(|_| endpoint.filter.wants_ends());
+    let voiding =
+        Arc::new(after.map_or_else(Voiding::default, |it| Voiding::new(&timeline, None, it)));
+    let mut must_void = voiding.is_owed().await;
     // In a task of its own, so that the work on a large slice does not delay it.
     let (mut alarms, stored) =
         (JoinSet::new(), Stored { name: name.clone(), version, value: endpoint.clone() });
-    alarms.spawn(lane::own::run(dispatch.clone(), stored, gate.clone()));
+    let shared = (timeline.clone(), gate.clone(), voiding.clone());
+    alarms.spawn(lane::own::run(dispatch.clone(), stored, shared));
     loop {
         let outcome = async {
-            let mut runner =
-                Runner::load(&dispatch, &rosters, &name, &endpoint, (parallel, &gate)).await?;
+            let delivery = Delivery {
+                timeline: timeline.clone(),
+                sender: endpoint.sender().map_err(ServiceError::Rejected)?,
+                parallel,
+                gate: gate.clone(),
+            };
+            let mut runner = Runner::load(&dispatch, &rosters, &name, &endpoint, delivery).await?;
+            if must_void {
+                runner.delivery.void(&mut runner.state, &voiding).await?;
+                must_void = false;
+            }
             let outcome = runner.follow(version).await;
             // Retention may have taken the slice's events, or only its groups, which may also be lost.
             if let Err(ServiceError::NotFound(_)) = outcome {
@@ -96,15 +118,9 @@ impl<'a> Runner<'a> {
         rosters: &'a Rosters,
         name: &'a str,
         endpoint: &'a Arc<Endpoint>,
-        (parallel, gate): (usize, &Arc<Gate>),
+        delivery: Delivery,
     ) -> Result<Self> {
         let service = &*dispatch.service;
-        let delivery = Delivery {
-            descent: super::until_live(service).await,
-            sender: endpoint.sender().map_err(ServiceError::Rejected)?,
-            parallel,
-            gate: gate.clone(),
-        };
         let state = State::load(service, name).await?;
         let (charter, through) = (service.charter()?, state.progress.after.through());
         let assessed = Assessed::load(service, charter.settings, through).await?;
@@ -133,6 +149,7 @@ impl<'a> Runner<'a> {
                 continue;
             }
             let through = page.through.min(self.dispatch.triage.reach(after + 1).await);
+            self.delivery.timeline.confirm(through).await;
             self.charter = service.charter()?;
             let rules = self.dispatch.rules.current(service).await?;
             // The cursor and the zones' names may have changed together with the endpoint, so this
@@ -249,7 +266,8 @@ impl<'a> Runner<'a> {
         self.roster = None;
         self.assessed = Assessed::load(service, self.charter.settings, oldest).await?;
         let rules = self.dispatch.rules.current(service).await?;
-        self.void_forgotten(&rules, oldest).await?;
+        self.delivery.timeline.confirm(oldest).await;
+        self.restate_silences(&rules, oldest).await?;
         let memory = self.memory_at(&rules, oldest, true).await?;
         tracing::warn!(webhook, lost_slices, "undelivered alerts have expired or are lost");
         self.state.progress.lost_slices += lost_slices;
@@ -301,7 +319,7 @@ impl<'a> Runner<'a> {
     async fn take(&mut self, rules: &Arc<Rules>, events: Arc<SliceEvents>) -> Result<()> {
         let (slice, first_index) = (events.slice, self.first_index(events.slice));
         self.assessed.reach(&*self.dispatch.service, slice).await?;
-        self.void_forgotten(rules, slice).await?;
+        self.restate_silences(rules, slice).await?;
         let (mut notices, mut memory) = self.judge(rules, &events).await?;
         let lost_between = self.lost_among(self.state.progress.after.through() + 1..=slice - 1);
         let progress = &mut self.state.progress;
@@ -342,20 +360,20 @@ impl<'a> Runner<'a> {
         Ok(())
     }
 
-    /// Tells of each restore that the endpoint passes on its way into this slice.
-    async fn void_forgotten(&mut self, rules: &Rules, slice: Slice) -> Result<()> {
-        if !self.is_told_of_ends() {
+    /// Starts the open silences and breaches again, for each timeline that the endpoint enters on its way
+    /// into this slice.
+    async fn restate_silences(&mut self, rules: &Rules, slice: Slice) -> Result<()> {
+        if !self.endpoint.filter.wants_ends() {
             return Ok(());
         }
         let after = self.state.progress.after;
         let writer = Writer { charter: &self.charter, rules, assessed: &self.assessed.latest };
-        for first in voided::among(&self.delivery.descent, after.slice + 1..=slice) {
+        for first in voided::among(&self.delivery.timeline.descent, after.slice + 1..=slice) {
             // What an original of release 0.6.1 foretold of that slice is voided too, and so must be told again.
             let told = self.state.memory().told.iter();
             let foretold = told.filter(|(id, it)| id.group().is_none() && it.since == Some(first));
-            let mut message = writer.of_restore(first);
-            message.receipt.learnt.extend(foretold.map(|(id, _)| Memory::default().entry(id)));
-            self.delivery.deliver(&mut self.state, &mut [message].into_iter()).await?;
+            let forgotten = foretold.map(|(id, _)| Memory::default().entry(id)).collect();
+            self.state.learn(forgotten);
             // The original may have ended those that outlast the restore.
             let again = self.state.memory().told.keys().filter_map(|id| {
                 let assessment = writer.assessed.get(id).filter(|it| it.raised < first)?;
@@ -400,20 +418,16 @@ impl<'a> Runner<'a> {
     /// At the reset that follows a restore or a stale copy, delivers the starts that [`restated`] is about.
     async fn restate(&mut self, rules: &Rules, slice: Slice, memory: &Memory) -> Result<()> {
         let went_back = self.losses.reset_at(slice).and_then(|reset| reset.lost_from);
-        let Some(lost_from) = went_back.filter(|_| self.is_told_of_ends()) else { return Ok(()) };
+        let Some(lost_from) = went_back.filter(|_| self.endpoint.filter.wants_ends()) else {
+            return Ok(());
+        };
         let roster = self.roster(slice).await?;
         let episodes = self.dispatch.service.open_episodes(slice).await?;
         let writer = Writer { charter: &self.charter, rules, assessed: &self.assessed.latest };
-        let parting = restated::parting(&self.delivery.descent, lost_from, slice);
+        let parting = restated::parting(&self.delivery.timeline.descent, lost_from, slice);
         let starts = restated::starts(memory, parting, &roster, episodes);
-        let mut messages = starts.iter().map(|start| writer.of_restated([lost_from, slice], start));
+        let mut messages = starts.iter().map(|start| writer.of_restated([parting, slice], start));
         self.delivery.deliver(&mut self.state, &mut messages).await
-    }
-
-    fn is_told_of_ends(&self) -> bool {
-        let ends = [EventType::GroupEnded, EventType::RouteEnded, EventType::PaceEnded];
-        let types = &self.endpoint.filter.types;
-        types.is_empty() || ends.iter().any(|it| types.contains(it))
     }
 
     /// The groups of the slice that has just been judged.

@@ -24,6 +24,7 @@ pub fn is_loopback(url: &Url) -> bool {
     host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
+#[derive(Clone)]
 pub struct Failure {
     pub cause: String,
     pub retry_after: Option<Duration>,
@@ -79,8 +80,8 @@ impl Sender {
 
     pub async fn post(&self, id: &str, body: &[u8]) -> Result<(), Failure> {
         #[cfg(test)]
-        if crate::reset_tests::takes(&self.url, id, body) {
-            return Ok(());
+        if let Some(outcome) = crate::reset_tests::receive(&self.url, id, body).await {
+            return outcome.map_err(|cause| Failure { cause, retry_after: None });
         }
         // Real time, which the receiver compares with its own clock.
         let time_s = jiff::Timestamp::now().as_second();

@@ -117,6 +117,7 @@ impl Call for AskDescent {
         let descent = Descent {
             founder: node.known_charter()?.cluster.clone(),
             restores: restores.collect(),
+            returns: Vec::new(),
             is_drill: catalog.is_muted_drill(),
         };
         Ok((descent, catalog.lineage.taken.is_some()))

@@ -89,6 +89,7 @@ impl Progress {
     }
 }
 
+#[derive(Clone)]
 pub struct Post {
     pub id: String,
     pub body: Vec<u8>,
@@ -102,6 +103,8 @@ struct Owed {
     gap: Duration,
     retry_at: Instant,
     is_in_flight: bool,
+    /// The attempt in flight is of the message that it had before it was restated.
+    is_replaced: bool,
 }
 
 struct Letter {
@@ -202,9 +205,23 @@ impl Outbox {
         rooms
     }
 
+    /// An entry has one message. A restated one takes the place of the plain one, whichever comes first.
     fn insert(&mut self, due: Due, letter: Option<Letter>) {
+        let old = self.owed.get(&due.number);
+        if due.restated_in.is_none() && old.is_some() {
+            return;
+        }
+        let is_in_flight = old.is_some_and(|it| it.is_in_flight);
         let (gap, retry_at) = (RETRY_GAP_FIRST, Instant::now());
-        let owed = Owed { due, letter, failures: 0, gap, retry_at, is_in_flight: false };
+        let owed = Owed {
+            due,
+            letter,
+            failures: 0,
+            gap,
+            retry_at,
+            is_in_flight,
+            is_replaced: is_in_flight,
+        };
         self.owed.insert(due.number, owed);
     }
 
@@ -354,6 +371,10 @@ impl Outbox {
             self.turns.note_dry(queue);
         }
         let Some(owed) = self.owed.get_mut(&number) else { return };
+        if owed.is_replaced {
+            (owed.is_in_flight, owed.is_replaced) = (false, false);
+            return;
+        }
         let Err(Failure { cause, retry_after }) = outcome else {
             self.owed.remove(&number);
             self.progress.delivered += 1;

@@ -18,6 +18,8 @@ use super::super::endpoints::{self, Endpoint};
 use super::super::message::Writer;
 use super::super::policy::{Filter, lists};
 use super::super::state::{difference, order, read_by_id};
+use super::super::timeline::Timeline;
+use super::super::voided::Voiding;
 use super::{Due, Gate, Lane, Outbox, Post, Progress, Reading, has_press, insist};
 use crate::rules::Rules;
 use crate::store::{self, Stored};
@@ -156,9 +158,18 @@ pub(super) fn judge(
 }
 
 /// Returns once the endpoint has been changed.
-pub async fn run(dispatch: Arc<Dispatch>, endpoint: Stored<Arc<Endpoint>>, gate: Arc<Gate>) {
+pub async fn run(
+    dispatch: Arc<Dispatch>,
+    endpoint: Stored<Arc<Endpoint>>,
+    (timeline, gate, voiding): (Arc<Timeline>, Arc<Gate>, Arc<Voiding>),
+) {
     loop {
-        let outcome = async { Follower::load(&dispatch, &endpoint).await?.run(&gate).await };
+        let outcome = async {
+            Follower::load(&dispatch, &endpoint, &timeline.descent)
+                .await?
+                .run(&gate, &voiding)
+                .await
+        };
         match outcome.await {
             Ok(()) => return,
             Err(error) => {
@@ -173,7 +184,7 @@ struct Follower<'a> {
     dispatch: &'a Dispatch,
     endpoint: &'a Stored<Arc<Endpoint>>,
     charter: Arc<Charter>,
-    descent: Descent,
+    descent: &'a Descent,
     lane: Lane,
     /// They change only together with the outbox, under its lock.
     told: Mutex<Told>,
@@ -182,9 +193,12 @@ struct Follower<'a> {
 }
 
 impl<'a> Follower<'a> {
-    async fn load(dispatch: &'a Dispatch, endpoint: &'a Stored<Arc<Endpoint>>) -> Result<Self> {
+    async fn load(
+        dispatch: &'a Dispatch,
+        endpoint: &'a Stored<Arc<Endpoint>>,
+        descent: &'a Descent,
+    ) -> Result<Self> {
         let (service, name) = (&*dispatch.service, &endpoint.name);
-        let descent = super::super::until_live(service).await;
         let loaded = store::get_or_default::<Saved>(service, &format!("{PREFIX}{name}")).await?;
         let told = read_by_id(service, &told_prefix(name)).await?.into();
         let lane = Lane::new(loaded.1.progress.clone(), OWED_MAX);
@@ -201,10 +215,11 @@ impl<'a> Follower<'a> {
         })
     }
 
-    async fn run(&self, gate: &Gate) -> Result<()> {
+    async fn run(&self, gate: &Gate, voiding: &Voiding) -> Result<()> {
         let service = &*self.dispatch.service;
         let sender = &self.endpoint.value.sender().map_err(ServiceError::Rejected)?;
-        let post = |it: Arc<Post>, _| async move { sender.post(&it.id, &it.body).await };
+        let send = |it: Post| async move { sender.post(&it.id, &it.body).await };
+        let post = |it: Arc<Post>, _| async move { voiding.tell_before(&it, send).await };
         let rules = &*self.dispatch.rules.current(service).await?;
         if self.is_replaced().await? {
             return Ok(());
@@ -236,7 +251,7 @@ impl<'a> Follower<'a> {
         let writer = Writer { charter: &self.charter, rules, assessed: &Default::default() };
         let (alert, now) = (entry.alert()?, due.restated_in.unwrap_or(entry.slice));
         let message = writer.of_silence(alert, alert.silence?, now);
-        Some(Post { id: message.webhook_id(&self.descent), body: message.body })
+        Some(Post { id: message.webhook_id(self.descent), body: message.body })
     }
 
     /// Reads on from a cursor, for as long as the endpoint has this version.
@@ -267,6 +282,7 @@ impl<'a> Follower<'a> {
     async fn restate(&self, rules: &Rules) {
         let (service, restores) = (&*self.dispatch.service, self.descent.restores.len());
         let (filter, from) = (&self.endpoint.value.filter, self.loaded.1.progress.after);
+        let is_new = self.loaded.1.restores.is_none();
         while *self.restores.lock() != Some(restores) {
             let read = || async { tokio::try_join!(alarms::open(service), service.published()) };
             let (open, published) = insist(read).await;
@@ -278,7 +294,10 @@ impl<'a> Follower<'a> {
                 let told = &mut *self.told.lock();
                 for (number, entry) in &open.entries {
                     let Some(alert) = entry.alert() else { continue };
-                    let is_followed = *number > from && matches!(entry.news, AlarmNews::Raised(..));
+                    // A start of an earlier timeline may have been delivered there, and then ended.
+                    let is_fresh = is_new || self.descent.is_present(entry.slice);
+                    let is_followed =
+                        is_fresh && *number > from && matches!(entry.news, AlarmNews::Raised(..));
                     let was_told = told.contains_key(&alert.incident);
                     if is_followed
                         || !(was_told || passes((filter, rules), alert, service.now_ms()))

@@ -7,7 +7,7 @@ use std::time::Duration;
 use convoy_api::{Tenant, TenantEvent, TenantFeed, TenantPage};
 use convoy_core::Slice;
 use convoy_service::wire::Cursor;
-use convoy_service::{Descent, Result, ServiceError, WebhookStatus};
+use convoy_service::{Result, ServiceError, WebhookStatus};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -16,9 +16,11 @@ use tokio::time::sleep;
 
 use super::super::delivery::{RETRY_GAP_FIRST, back_off};
 use super::super::lane::{Outbox, Post};
+use super::super::restated;
 use super::super::runner::first_readable;
 use super::super::send::{Failure, Sender};
-use super::super::{restated, voided};
+use super::super::timeline::Timeline;
+use super::super::voided::Voiding;
 use super::alarms::{self, Lanes, TenantLane};
 use super::parked::{self, Parked};
 use super::{Endpoint, HEAD_KEY, Head, PREFIX, PROGRESS_KEY, Place, Progress};
@@ -37,7 +39,7 @@ const REPORTED_MAX: usize = 20;
 
 struct Shared {
     dispatch: Arc<Dispatch>,
-    descent: Descent,
+    timeline: Arc<Timeline>,
     feed: TenantFeed,
     connections: [Semaphore; 3],
     lanes: Lanes,
@@ -53,12 +55,15 @@ struct Running {
 }
 
 /// Keeps in `troubled` the endpoints that status is to show.
-pub async fn run(dispatch: &Arc<Dispatch>, troubled: &Mutex<Vec<WebhookStatus>>) {
-    let descent = super::super::until_live(&*dispatch.service).await;
+pub async fn run(
+    dispatch: &Arc<Dispatch>,
+    timeline: &Arc<Timeline>,
+    troubled: &Mutex<Vec<WebhookStatus>>,
+) {
     let shared = Arc::new(Shared {
-        lanes: Lanes::new(dispatch.clone(), descent.clone()),
+        lanes: Lanes::new(dispatch.clone(), timeline.descent.clone()),
         alarm_connections: ALARM_CONNECTIONS_MAX.map(Semaphore::new),
-        descent,
+        timeline: timeline.clone(),
         dispatch: dispatch.clone(),
         feed: TenantFeed::new(dispatch.service.clone(), dispatch.clone()),
         connections: CONNECTIONS_MAX.map(Semaphore::new),
@@ -151,6 +156,7 @@ fn start(
     endpoint: Endpoint,
 ) -> Running {
     let alarms = shared.lanes.open(&tenant, &endpoint, saved);
+    let voiding = Voiding::new(&shared.timeline, Some(tenant.as_str()), place.after).into();
     let (place, mut task) = (Arc::new(Mutex::new(place)), JoinSet::new());
     let follower = Follower {
         shared: shared.clone(),
@@ -158,6 +164,7 @@ fn start(
         endpoint: endpoint.clone(),
         place: place.clone(),
         alarms: alarms.clone(),
+        voiding,
     };
     task.spawn(follower.clone().send_alarms());
     task.spawn(follower.follow());
@@ -171,6 +178,7 @@ struct Follower {
     endpoint: Endpoint,
     place: Arc<Mutex<Place>>,
     alarms: Arc<TenantLane>,
+    voiding: Arc<Voiding>,
 }
 
 fn failure(cause: impl ToString) -> Failure {
@@ -188,12 +196,12 @@ async fn is_in_the_way(queue: &Semaphore) {
 /// One attempt. A first one gives way if it is slow, and holds a connection of a queue that has no other.
 async fn post_in_turn(
     sender: &Sender,
-    (id, body): (&str, &[u8]),
+    Post { id, body }: Post,
     queue_of_first: Option<&Semaphore>,
 ) -> std::result::Result<(), Failure> {
-    let Some(queue) = queue_of_first else { return sender.post(id, body).await };
+    let Some(queue) = queue_of_first else { return sender.post(&id, &body).await };
     tokio::select! {
-        posted = sender.post(id, body) => posted,
+        posted = sender.post(&id, &body) => posted,
         () = is_in_the_way(queue) => Err(failure("it was slow to answer while others waited")),
     }
 }
@@ -201,11 +209,13 @@ async fn post_in_turn(
 impl Follower {
     async fn send_alarms(self) {
         let (Endpoint { url, secret, ca, .. }, shared) = (&self.endpoint, &*self.shared);
+        let voiding = &*self.voiding;
         let post = |post: Arc<Post>, is_retry: bool| async move {
             let queue = &shared.alarm_connections[usize::from(is_retry)];
             let _turn = queue.acquire().await;
-            let sender = Sender::new(url, secret, ca.as_deref()).map_err(failure)?;
-            post_in_turn(&sender, (&post.id, &post.body), (!is_retry).then_some(queue)).await
+            let sender = &Sender::new(url, secret, ca.as_deref()).map_err(failure)?;
+            let send = |it| post_in_turn(sender, it, (!is_retry).then_some(queue));
+            voiding.tell_before(&post, send).await
         };
         let alarms = &*self.alarms;
         tokio::join!(alarms.lane.send(&alarms.gate, post), shared.lanes.catch_up(alarms));
@@ -213,6 +223,8 @@ impl Follower {
 
     async fn follow(self) {
         let (mut gap, mut parked) = (RETRY_GAP_FIRST, None);
+        // That is only the notice, if one is owed.
+        self.deliver(&[]).await;
         loop {
             let after = self.place.lock().after;
             let outcome = match self.shared.feed.page(&self.tenant, after).await {
@@ -239,7 +251,8 @@ impl Follower {
     /// Delivers a page. `parked` is read when it is first needed, and again after a failure.
     async fn take(&self, page: TenantPage, parked: &mut Option<Parked>) -> Result<Slice> {
         let TenantPage { mut events, through, lost_slices } = page;
-        events.retain(|event| restated::is_news_or_needed(&self.shared.descent, event));
+        self.shared.timeline.confirm(through).await;
+        events.retain(|event| restated::is_news_or_needed(&self.shared.timeline.descent, event));
         let (service, mut known) = (&*self.shared.dispatch.service, parked.take());
         if known.is_none() && events.iter().any(parked::bears_on) {
             known = Some(Parked::load(service, self.tenant.as_str()).await?);
@@ -247,7 +260,6 @@ impl Follower {
         if let Some(known) = &mut known {
             known.select(service, &mut events).await?;
         }
-        self.add_restores(&mut events, through)?;
         self.deliver(&events).await;
         if let Some(known) = &mut known {
             // If this fails, the next page saves it, or finds that another coordinator has come between.
@@ -256,18 +268,6 @@ impl Follower {
         *parked = known;
         self.place.lock().lost_slices += lost_slices;
         Ok(through)
-    }
-
-    /// Puts in word of each restore that the endpoint passes on its way through a slice.
-    fn add_restores(&self, events: &mut Vec<TenantEvent>, through: Slice) -> Result<()> {
-        let (Shared { descent, dispatch, .. }, after) = (&*self.shared, self.place.lock().after);
-        for first in voided::among(descent, after.slice + 1..=through) {
-            let data = voided::data(&dispatch.service.charter()?.settings, first);
-            let (cursor, json) = (Cursor::after_slice(first - 1), data.to_string().into());
-            let event = TenantEvent::notice(cursor, json);
-            events.insert(events.partition_point(|it| it.cursor.slice < first), event);
-        }
-        Ok(())
     }
 
     fn reach(&self, cursor: Cursor) {
@@ -283,9 +283,7 @@ impl Follower {
     async fn skip_expired(&self, after: Cursor) -> Option<Slice> {
         let through = first_readable(&self.shared.dispatch, after.through()).await.ok()?;
         let lost_slices = Some(through - after.through()).filter(|it| *it > 0)?;
-        let mut restores = Vec::new();
-        self.add_restores(&mut restores, through).ok()?;
-        self.deliver(&restores).await;
+        self.shared.timeline.confirm(through).await;
         tracing::warn!(tenant = %self.tenant, lost_slices, "undelivered alerts have expired");
         self.place.lock().lost_slices += lost_slices;
         Some(through)
@@ -297,7 +295,7 @@ impl Follower {
         let was_failing = self.place.lock().problem.is_some();
         let mut queues = [first, second].into_iter().skip(was_failing.into());
         let mut gap = RETRY_GAP_FIRST;
-        while !events.is_empty()
+        while (!events.is_empty() || self.voiding.is_owed().await)
             && let Err(failure) =
                 self.try_to_deliver(queues.next().unwrap_or(later), &mut events).await
         {
@@ -314,20 +312,27 @@ impl Follower {
         let (Endpoint { url, secret, ca, .. }, shared) = (&self.endpoint, &self.shared);
         let _turn = queue.acquire().await;
         let sender = Sender::new(url, secret, ca.as_deref()).map_err(failure)?;
+        let of_first = std::ptr::eq(queue, &shared.connections[0]).then_some(queue);
+        let (descent, send) = (&shared.timeline.descent, |it| post_in_turn(&sender, it, of_first));
+        if self.voiding.is_owed().await {
+            let _turn = self.alarms.gate.acquire().await;
+            self.voiding.tell(send).await?;
+        }
         while let [TenantEvent { cursor, json, lost_from, .. }, rest @ ..] = events {
             let mut data: Value = serde_json::from_slice(json).map_err(failure)?;
             let (slice, key) = match (*lost_from, cursor.index) {
-                (Some(lost_from), _) => (lost_from, restated::release(&mut data)),
+                (Some(lost_from), _) => (
+                    restated::parting(descent, lost_from, cursor.slice),
+                    restated::release(&mut data),
+                ),
                 (_, Some(_)) => (cursor.slice, data["index"].to_string()),
-                _ if data["type"] == voided::TYPE => (cursor.slice + 1, voided::KEY.into()),
                 _ => (cursor.slice, convoy_api::restart::KEY.into()),
             };
-            let id = format!("{}_{}_{slice}_{key}", shared.descent.timeline_of(slice), self.tenant);
+            let id = format!("{}_{}_{slice}_{key}", descent.timeline_of(slice), self.tenant);
             let body =
                 json!({ "type": data["type"], "timestamp": data["slice_end"], "data": data });
             let _turn = self.alarms.gate.acquire().await;
-            let of_first = std::ptr::eq(queue, &shared.connections[0]).then_some(queue);
-            post_in_turn(&sender, (&id, body.to_string().as_bytes()), of_first).await?;
+            send(Post { id, body: body.to_string().into() }).await?;
             self.reach(*cursor);
             *events = rest;
         }
