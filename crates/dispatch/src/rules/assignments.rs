@@ -14,7 +14,7 @@ use super::Rules;
 use super::past::Was;
 use super::plans::Assignment;
 use super::tenant_plans::Author;
-use crate::tags::{Pick, Tagged, Tags};
+use crate::tags::{Pick, Tags};
 
 /// A plan from one save to the next.
 pub struct Version {
@@ -120,7 +120,7 @@ impl Rules {
         }
         if !index.by_tag.is_empty() {
             for (tagged_ms, tagged) in self.past.tags_from(&self.tags, vehicle, span_ms.start) {
-                for pick in tagged.picks() {
+                for pick in Pick::all_of(tagged.into()) {
                     for version in
                         plans.within(index.by_tag.get(&pick), overlap(&tagged_ms, span_ms))
                     {
@@ -179,13 +179,5 @@ impl Rules {
         }
         found.extend(picked.2.iter().cloned());
         found
-    }
-}
-
-impl Tagged<'_> {
-    /// The tags that pick it.
-    fn picks(&self) -> impl Iterator<Item = Pick> {
-        let words = [Pick::owner(self.owner), Pick::cargo(self.cargo)];
-        words.into_iter().flatten().chain(self.watched.then_some(Pick::Watched))
     }
 }

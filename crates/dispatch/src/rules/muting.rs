@@ -7,7 +7,7 @@ use convoy_core::{Alarms, Millis, Vehicle};
 use convoy_triage::{Tags, overlap};
 
 use super::mutes::Mute;
-use crate::tags::Tag;
+use crate::tags::Pick;
 
 /// A time in which a mute held, and the alarms that it named.
 type Spell = (Range<Millis>, Alarms);
@@ -16,7 +16,7 @@ type Spell = (Range<Millis>, Alarms);
 pub struct Muting {
     zones: HashMap<String, Vec<Spell>>,
     vehicles: HashMap<Vehicle, Vec<Spell>>,
-    tags: Vec<(Tag, Spell)>,
+    tags: HashMap<Pick, Vec<Spell>>,
 }
 
 impl Muting {
@@ -27,7 +27,9 @@ impl Muting {
             let span_ms = mute.from.as_millisecond()..mute.until.as_millisecond();
             let alarms = Alarms::parse(mute.alarms.join(",").as_bytes());
             let spell = (overlap(saved_ms, &span_ms), alarms);
-            muting.tags.extend(mute.tag.clone().map(|tag| (tag, spell.clone())));
+            if let Some(tag) = &mute.tag {
+                muting.tags.entry(tag.pick().clone()).or_default().push(spell.clone());
+            }
             if let Some(zone) = &mute.zone {
                 muting.zones.entry(zone.clone()).or_default().push(spell.clone());
             }
@@ -52,11 +54,40 @@ impl Muting {
         &self,
         vehicle: &str,
         time_ms: Millis,
-        tags: impl Fn() -> Tags<'a>,
+        tags: impl FnOnce() -> Tags<'a>,
     ) -> impl Iterator<Item = Alarms> {
-        let holds = move |spell: &Spell| spell.0.contains(&time_ms);
-        let own = self.vehicles.get(vehicle).into_iter().flatten().filter(move |it| holds(it));
-        let by_tag = self.tags.iter().filter(move |(tag, spell)| holds(spell) && tag.picks(tags()));
-        own.chain(by_tag.map(|it| &it.1)).map(|it| it.1)
+        let picks = (!self.tags.is_empty()).then(|| Pick::all_of(tags()));
+        let by_tag = picks.into_iter().flatten().filter_map(|pick| self.tags.get(&pick));
+        let spells = self.vehicles.get(vehicle).into_iter().chain(by_tag).flatten();
+        spells.filter(move |it| it.0.contains(&time_ms)).map(|it| it.1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+    use crate::testing::mute;
+
+    #[test]
+    fn a_vehicles_tags_are_looked_up_once_however_many_tags_are_muted() {
+        let tags = (0..1_000).map(|it| format!("owner:Firm{it}"));
+        let tags = tags.chain(["cargo:copper".into(), "watched".into()]);
+        let mutes = tags.map(|tag| Mute { tag: tag.try_into().ok(), ..mute(0..9, Vec::new()) });
+        let (mutes, always) = (Vec::from_iter(mutes), Millis::MIN..Millis::MAX);
+        let (muting, looks) = (Muting::new(mutes.iter().map(|it| (&always, it))), Cell::new(0));
+        let count = |time_ms, owner, cargo, watched| {
+            let tags = || {
+                looks.set(looks.get() + 1);
+                Tags { owner, cargo, watched }
+            };
+            muting.of_vehicle("truck", time_ms, tags).count()
+        };
+        let (from_ms, until_ms) = (mutes[0].from.as_millisecond(), mutes[0].until.as_millisecond());
+        assert_eq!(count(from_ms, "FIRM7", "Copper", true), 3);
+        assert_eq!(count(from_ms, "copper", "firm7", false), 0);
+        assert_eq!(count(until_ms, "firm7", "", false), 0);
+        assert_eq!(looks.get(), 3);
     }
 }

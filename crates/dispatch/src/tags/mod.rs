@@ -67,6 +67,12 @@ pub enum Pick {
 }
 
 impl Pick {
+    /// Those that pick a vehicle.
+    pub fn all_of(tags: convoy_triage::Tags) -> impl Iterator<Item = Self> + use<> {
+        let words = [Self::owner(tags.owner), Self::cargo(tags.cargo)];
+        words.into_iter().flatten().chain(tags.watched.then_some(Self::Watched))
+    }
+
     pub fn owner(word: &str) -> Option<Self> {
         (!word.is_empty()).then(|| Self::Owner(Phrase::new(word)))
     }
