@@ -8,12 +8,15 @@ use hmac::{Hmac, Mac};
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Certificate, Client, Url, redirect};
 use sha2::Sha256;
+use tokio::time::timeout;
 
 const SECRET_PREFIX: &str = "whsec_";
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(15);
-/// An answer is read this far, so that its connection can be used again.
-const ANSWER_BYTES_MAX: usize = 64 << 10;
+/// An answer's body is read only so that its connection can be used again. That is worth about as much
+/// time as a new one takes.
+const BODY_TIME_MAX: Duration = Duration::from_millis(100);
+const BODY_BYTES_MAX: usize = 64 << 10;
 
 pub fn new_secret() -> String {
     format!("{SECRET_PREFIX}{}", BASE64_STANDARD.encode(rand::random::<[u8; 32]>()))
@@ -99,12 +102,15 @@ impl Sender {
             let cause = format!("it answered {}", answer.status());
             return Err(Failure { cause, retry_after });
         }
-        let mut read = 0;
-        while read < ANSWER_BYTES_MAX
-            && let Ok(Some(chunk)) = answer.chunk().await
-        {
-            read += chunk.len();
-        }
+        let drain = async {
+            let mut read = 0;
+            while read < BODY_BYTES_MAX
+                && let Ok(Some(chunk)) = answer.chunk().await
+            {
+                read += chunk.len();
+            }
+        };
+        timeout(BODY_TIME_MAX, drain).await.ok();
         Ok(())
     }
 }
@@ -114,4 +120,27 @@ fn cause(error: reqwest::Error) -> String {
     let error = error.without_url();
     let chain = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
     chain.last().map(ToString::to_string).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use axum::body::{Body, Bytes};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_message_is_taken_though_the_body_of_its_answer_never_ends() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/", listener.local_addr().unwrap());
+        let endless =
+            async || Body::from_stream(futures::stream::pending::<Result<Bytes, Infallible>>());
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(endless)).into_future());
+        let sender = Sender::new(&url, &new_secret(), None).unwrap();
+        let posted =
+            timeout(ANSWER_TIME_MAX - Duration::from_secs(1), sender.post("id", b"{}")).await;
+        assert!(matches!(posted, Ok(Ok(()))));
+    }
 }
