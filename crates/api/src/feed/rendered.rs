@@ -66,7 +66,7 @@ pub struct Class {
     pub was: Option<Kind>,
     /// In a tenant's share, whether it leaves none of that tenant's vehicles in its group.
     pub is_last: bool,
-    /// In a tenant's share, whether its webhook gets the event from the ledger of alarms instead.
+    /// In a tenant's share, whether it is of an alarm, of which its webhook hears from the ledger instead.
     pub is_in_alarm_lane: bool,
 }
 

@@ -237,8 +237,8 @@ impl<'a> Dealer<'a> {
                 let fields =
                     Vec::from_iter(told.chain(more).map(|(key, it)| format!(r#""{key}":{it}"#)));
                 let vehicles = own.iter().map(|it| Name::of(it)).collect();
-                let is_in_alarm_lane =
-                    entry.assessment.is_from_ledger() && line["type"] != "alert.ranked";
+                // Its `alert.ranked` too, which could come before its start or after its end.
+                let is_in_alarm_lane = entry.assessment.is_from_ledger();
                 let class = Class { vehicles, is_in_alarm_lane, ..Class::default() };
                 lines.push((class, format!("{{{}}}", fields.join(",")).into()));
             }
@@ -253,7 +253,8 @@ mod tests {
 
     use super::*;
 
-    fn told_of(rule: Rule, words: &str) -> serde_json::Value {
+    /// The first line of a tenant's share.
+    fn dealt(rule: Rule, reason: Reason, is_raised: bool) -> (Class, serde_json::Value) {
         let assessment = Assessment {
             incident: IncidentId { born: 9, vehicle: "a::1".into(), subject: Subject::Guard(rule) },
             slice: 9,
@@ -265,27 +266,40 @@ mod tests {
             silence: Some(Silence { last_fix_ms: 0, ended: None }),
             motion: None,
             others_near: None,
-            reasons: vec![(Reason::Breach(words.into()), 40)],
+            reasons: vec![(reason, 40)],
             earlier: Vec::new(),
             ruling: None,
             bygone: None,
         };
-        let raised = Some(vec!["a::1".into()]);
+        let raised = is_raised.then(|| vec!["a::1".into()]);
         let entry = Entry {
             assessment,
             kind: IncidentKind::Guard,
             raised,
-            is_reranked: false,
+            is_reranked: !is_raised,
             has_ended: false,
         };
         let events = SliceEvents { slice: 9, events: Vec::new() };
-        let shares = Dealer::deal(
+        let mut shares = Dealer::deal(
             (&Settings::default(), b"", 0),
             &events,
             &Notes { entries: vec![entry], ..Notes::default() },
             &mut Roster::default(),
         );
-        serde_json::from_slice(&shares["a"][0].1).unwrap()
+        let (class, line) = shares.get_mut("a").unwrap().remove(0);
+        (class, serde_json::from_slice(&line).unwrap())
+    }
+
+    fn told_of(rule: Rule, words: &str) -> serde_json::Value {
+        dealt(rule, Reason::Breach(words.into()), true).1
+    }
+
+    #[test]
+    fn no_line_of_an_alarm_goes_to_a_webhook_by_the_feed() {
+        for (is_raised, wanted) in [(true, "guard.started"), (false, "alert.ranked")] {
+            let (class, line) = dealt(Rule::Alarm, Reason::Presses(Default::default()), is_raised);
+            assert!(class.is_in_alarm_lane && line["type"] == wanted, "{line}");
+        }
     }
 
     #[test]
