@@ -19,7 +19,7 @@ use convoy_core::{Alarms, Fix, FixBatch, Point, Slice};
 use convoy_node::RemoteStore;
 use convoy_replica::sim::DiskImage;
 use convoy_service::wire::{Cursor, Reset, WAY_ON};
-use convoy_service::{Order, Service};
+use convoy_service::{HOUR_MS, Order, Service};
 use convoy_simulation::backups::{back_up, images_of, restart_from};
 use convoy_simulation::cluster::Cluster;
 use convoy_simulation::traffic::{Clients, deliver};
@@ -538,5 +538,29 @@ fn an_original_that_takes_its_place_back_voids_its_rivals_alerts_and_restates_it
         pagers.start_from(&disks).await;
         pagers.take_over().await;
         pagers.assert_all_hold(&["original"]);
+    });
+}
+
+#[test]
+fn a_new_endpoint_is_told_of_a_state_that_has_lasted_for_hours() {
+    runner::run_all(0..1, async |seed| {
+        let Pagers { cluster, fronts } = Pagers::new(Cluster::found(seed, 3).await).await;
+        fronts.change("POST", "/v1/tags", json!([{ "vehicle": "truck", "watched": true }])).await;
+        let until_ms = (cluster.now_ms() / HOUR_MS + 2) * HOUR_MS + 300_000;
+        while cluster.now_ms() < until_ms {
+            let (mut batch, fix) =
+                (FixBatch::default(), Fix::new(cluster.now_ms(), Point::from_degrees(1.0, 1.0)));
+            batch.push(b"truck", &Fix { alarms: Alarms::parse(b"powerCut"), ..fix }).unwrap();
+            deliver(cluster.clone(), Arc::default(), batch, 0).await;
+            sleep(seconds(10.0)).await;
+        }
+        let path = "/v1/webhooks/new";
+        fronts.change("PUT", path, json!({ "url": format!("http://localhost{path}") })).await;
+        sleep(seconds(5.0)).await;
+        let is_alarm = |it: &(String, Value)| it.1["reason"] == "alarm";
+        let [old, new] = [Pagers::PATHS[0], path]
+            .map(|it| Vec::from_iter(Pagers::messages(it).into_iter().filter(is_alarm)));
+        assert_eq!((old.len(), new.len()), (1, 1));
+        assert_eq!(old[0].1["id"], new[0].1["id"]);
     });
 }

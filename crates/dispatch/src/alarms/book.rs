@@ -121,6 +121,12 @@ async fn begin(service: &dyn Service) -> Result<Head> {
     Ok(Head { finished: machine.slice(), ..Head::default() })
 }
 
+/// The slice of each open alert's latest entry, by its vehicle.
+pub async fn open_alerts(service: &dyn Service) -> Result<BTreeMap<Vehicle, Slice>> {
+    let pages = store::all::<Page>(service, PAGE_PREFIX).await?.into_iter();
+    Ok(pages.filter_map(|it| Some((it.name.into(), it.value.sheet.open()?.slice))).collect())
+}
+
 impl Book {
     /// Shuts out any earlier coordinator. Also gives the version of the head.
     pub async fn take_over(service: &dyn Service) -> Result<(Self, u64)> {

@@ -8,7 +8,7 @@ mod places;
 pub mod simulated;
 pub mod verify;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use convoy_api::Lane;
@@ -93,14 +93,31 @@ pub async fn cursor_after(service: &dyn Service, slice: Slice) -> Result<u64> {
     Ok(found.entries.first().map_or(found.through, |(number, _)| number - 1))
 }
 
+/// Which of the open alerts to read.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reach {
+    /// Those that have an entry in this hour or the last.
+    Recent,
+    /// A state that lasts makes no entry, so its last one may be of any age, and in an object store.
+    All,
+}
+
 /// The latest entry of each open alert, in order, as of the cursor `through`.
-pub async fn open(service: &dyn Service) -> Result<Found<Numbered>> {
-    // An open alert has been raised within the last minutes that all shards have closed.
+pub async fn open(service: &dyn Service, reach: Reach) -> Result<Found<Numbered>> {
     let (settings, published) = (service.charter()?.settings, service.published().await?);
-    let hours = hour_of(&settings, published) - 1..=Hour::MAX;
-    let query = LedgerQuery { hours, ..LedgerQuery::after(Ledger::Alarms, 0) };
-    let mut found = find(service, query).await?;
-    let of_alerts = found.entries.into_iter().filter(|it| it.1.alert().is_some());
+    let of_hours = |hours| LedgerQuery { hours, ..LedgerQuery::after(Ledger::Alarms, 0) };
+    let (recent_from, mut older) = (hour_of(&settings, published) - 1, Vec::new());
+    if reach == Reach::All {
+        let open = book::open_alerts(service).await?;
+        let hours = BTreeSet::from_iter(open.values().map(|it| hour_of(&settings, *it)));
+        for &hour in hours.range(..recent_from) {
+            let entries = find(service, of_hours(hour..=hour)).await?.entries.into_iter();
+            older.extend(entries.filter(|(_, it)| open.get(&it.vehicle) == Some(&it.slice)));
+        }
+    }
+    // Last, so that it has the end of any that has ended meanwhile.
+    let mut found = find(service, of_hours(recent_from..=Hour::MAX)).await?;
+    let of_alerts = older.into_iter().chain(found.entries).filter(|it| it.1.alert().is_some());
     let latest = BTreeMap::from_iter(of_alerts.map(|it| (it.1.vehicle.clone(), it)));
     found.entries =
         latest.into_values().filter(|it| !matches!(it.1.news, AlarmNews::Ended(_))).collect();

@@ -12,11 +12,12 @@ mod queues;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_core::Alarms;
+use convoy_core::{Alarms, Slice};
 use convoy_service::{Result, Service};
 use convoy_triage::Assessment;
 use convoy_triage::ledger::AlarmEntry;
@@ -28,7 +29,7 @@ use tokio::time::{sleep, sleep_until};
 
 pub use self::outbox::{Due, Outbox, Post, Progress, Reading};
 use super::send::Failure;
-use crate::alarms::{self, Numbered};
+use crate::alarms::{self, Numbered, Reach};
 use crate::ledger::Found;
 
 const READ_RETRY_GAP: Duration = Duration::from_millis(200);
@@ -59,6 +60,23 @@ pub async fn insist<T, F: Future<Output = Result<T>>>(read: impl Fn() -> F) -> T
             Err(error) => tracing::debug!(%error, "cannot read the ledger of alarms"),
         }
         sleep(READ_RETRY_GAP).await;
+    }
+}
+
+/// Gives `owe` each open alert once, with the slice in which it is released. `owe` refuses them if a lane has
+/// gone past their read, since it may have judged an end. The recent ones do not wait for an object store.
+pub async fn restate(service: &dyn Service, owe: impl Fn(&Found<Numbered>, Slice) -> bool) {
+    let mut owed = BTreeSet::new();
+    for reach in [Reach::Recent, Reach::All] {
+        let read = || async { tokio::try_join!(alarms::open(service, reach), service.published()) };
+        loop {
+            let (mut open, published) = insist(read).await;
+            open.entries.retain(|(number, _)| !owed.contains(number));
+            if open.entries.is_empty() || owe(&open, published + 1) {
+                owed.extend(open.entries.iter().map(|it| it.0));
+                break;
+            }
+        }
     }
 }
 

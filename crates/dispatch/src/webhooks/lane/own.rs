@@ -21,6 +21,8 @@ use super::super::state::{difference, order, read_by_id};
 use super::super::timeline::Timeline;
 use super::super::voided::Voiding;
 use super::{Due, Gate, Lane, Outbox, Post, Progress, Reading, has_press, insist};
+use crate::alarms::Numbered;
+use crate::ledger::Found;
 use crate::rules::Rules;
 use crate::store::{self, Stored};
 use crate::{Dispatch, alarms};
@@ -280,40 +282,43 @@ impl<'a> Follower<'a> {
     /// Sends the open alerts as released: to a new endpoint, and after a restore, whose original may
     /// have ended them.
     async fn restate(&self, rules: &Rules) {
-        let (service, restores) = (&*self.dispatch.service, self.descent.restores.len());
-        let (filter, from) = (&self.endpoint.value.filter, self.loaded.1.progress.after);
-        let is_new = self.loaded.1.restores.is_none();
-        while *self.restores.lock() != Some(restores) {
-            let read = || async { tokio::try_join!(alarms::open(service), service.published()) };
-            let (open, published) = insist(read).await;
-            self.lane.edit(|outbox| {
-                // An entry that has been judged meanwhile may have ended one of them.
-                if outbox.after() > open.through {
-                    return;
-                }
-                let told = &mut *self.told.lock();
-                for (number, entry) in &open.entries {
-                    let Some(alert) = entry.alert() else { continue };
-                    // A start of an earlier timeline may have been delivered there, and then ended.
-                    let is_fresh = is_new || self.descent.is_present(entry.slice);
-                    let is_followed =
-                        is_fresh && *number > from && matches!(entry.news, AlarmNews::Raised(..));
-                    let was_told = told.contains_key(&alert.incident);
-                    if is_followed
-                        || !(was_told || passes((filter, rules), alert, service.now_ms()))
-                    {
-                        continue;
-                    }
-                    told.entry(alert.incident.clone()).or_default().note_in_order(alert.alarms());
-                    let restated_in = Some(entry.slice.max(published + 1));
-                    let due = Due::new(*number, entry, restated_in);
-                    if let Some(post) = self.write(rules, due, entry) {
-                        outbox.owe(due, entry, post);
-                    }
-                }
-                *self.restores.lock() = Some(restores);
-            });
+        let restores = Some(self.descent.restores.len());
+        if *self.restores.lock() != restores {
+            let owe = |open: &_, now| self.lane.edit(|it| self.owe_open(it, rules, open, now));
+            super::restate(&*self.dispatch.service, owe).await;
+            self.lane.edit(|_| *self.restores.lock() = restores);
         }
+    }
+
+    fn owe_open(
+        &self,
+        outbox: &mut Outbox,
+        rules: &Rules,
+        open: &Found<Numbered>,
+        now: Slice,
+    ) -> bool {
+        if outbox.after() > open.through {
+            return false;
+        }
+        let (filter, from) = (&self.endpoint.value.filter, self.loaded.1.progress.after);
+        let (told, now_ms) = (&mut *self.told.lock(), self.dispatch.service.now_ms());
+        for (number, entry) in &open.entries {
+            let Some(alert) = entry.alert() else { continue };
+            // A start of an earlier timeline may have been delivered there, and then ended.
+            let is_fresh = self.loaded.1.restores.is_none() || self.descent.is_present(entry.slice);
+            let is_followed =
+                is_fresh && *number > from && matches!(entry.news, AlarmNews::Raised(..));
+            let was_told = told.contains_key(&alert.incident);
+            if is_followed || !(was_told || passes((filter, rules), alert, now_ms)) {
+                continue;
+            }
+            told.entry(alert.incident.clone()).or_default().note_in_order(alert.alarms());
+            let due = Due::new(*number, entry, Some(entry.slice.max(now)));
+            if let Some(post) = self.write(rules, due, entry) {
+                outbox.owe(due, entry, post);
+            }
+        }
+        true
     }
 
     /// Every save is a compare-and-set, so a deposed coordinator stops at its next one.

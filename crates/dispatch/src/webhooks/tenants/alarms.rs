@@ -17,8 +17,10 @@ use serde_json::{Map, Value, json};
 use tokio::sync::Notify;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::super::lane::{Due, Gate, Lane, Outbox, Post, Progress, has_gap, insist};
+use super::super::lane::{Due, Gate, Lane, Outbox, Post, Progress, has_gap, insist, restate};
 use super::Endpoint;
+use crate::alarms::Numbered;
+use crate::ledger::Found;
 use crate::{Dispatch, alarms, store};
 
 pub const PROGRESS_KEY: &str = "tenant-webhook-alarms";
@@ -195,27 +197,28 @@ impl Lanes {
 
     /// Sends the open alerts as released after a restore, whose original may have ended them.
     async fn restate(&self) {
-        let (service, restores) = (&*self.dispatch.service, self.descent.restores.len());
-        while *self.restores.lock() != Some(restores) {
-            let read = || async { tokio::try_join!(alarms::open(service), service.published()) };
-            let (open, published) = insist(read).await;
-            let lanes = self.by_tenant.lock();
-            // An entry that has been dealt meanwhile may have ended one of them.
-            if *self.dealt.lock() > Some(open.through) {
-                continue;
-            }
-            for (number, entry) in &open.entries {
-                let own = Tenant::name_in(&entry.vehicle).and_then(|it| lanes.get(it));
-                let restated_in = Some(entry.slice.max(published + 1));
-                let due = Due::new(*number, entry, restated_in);
-                if let Some(own) = own
-                    && let Some(post) = self.write(&own.tenant, due, entry)
-                {
-                    own.lane.edit(|outbox| outbox.owe(due, entry, post));
-                }
-            }
-            *self.restores.lock() = Some(restores);
+        let restores = Some(self.descent.restores.len());
+        if *self.restores.lock() != restores {
+            restate(&*self.dispatch.service, |open, now| self.owe_open(open, now)).await;
+            *self.restores.lock() = restores;
         }
+    }
+
+    fn owe_open(&self, open: &Found<Numbered>, now: Slice) -> bool {
+        let lanes = self.by_tenant.lock();
+        if *self.dealt.lock() > Some(open.through) {
+            return false;
+        }
+        for (number, entry) in &open.entries {
+            let own = Tenant::name_in(&entry.vehicle).and_then(|it| lanes.get(it));
+            let due = Due::new(*number, entry, Some(entry.slice.max(now)));
+            if let Some(own) = own
+                && let Some(post) = self.write(&own.tenant, due, entry)
+            {
+                own.lane.edit(|outbox| outbox.owe(due, entry, post));
+            }
+        }
+        true
     }
 
     /// The event that the tenant's feed would have for this entry alone.
