@@ -85,7 +85,7 @@ pub struct Memory {
 /// All that a memory has of one incident.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Entry {
-    id: IncidentId,
+    pub id: IncidentId,
     told: Option<Told>,
     held: Option<Held>,
 }
@@ -102,6 +102,12 @@ impl Memory {
         self.held.retain(|id, it| !is_old(id) || it.ended.is_some());
         let told = self.told.extract_if(.., |id, _| is_old(id));
         told.filter_map(|(id, _)| id.group()).collect()
+    }
+
+    /// Takes out the silences and breaches. None of those is ever held.
+    pub fn split_silences(&mut self) -> Self {
+        let told = self.told.extract_if(.., |id, _| id.subject.is_of_triage()).collect();
+        Self { told, held: BTreeMap::new() }
     }
 
     pub fn set(&mut self, Entry { id, told, held }: Entry) {

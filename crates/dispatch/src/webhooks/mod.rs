@@ -20,6 +20,7 @@ mod restated;
 mod rosters;
 mod runner;
 mod send;
+mod silences;
 mod state;
 pub mod tenants;
 mod timeline;
@@ -73,7 +74,7 @@ async fn run_own(
     timeline: &Arc<Timeline>,
     of_tenants: &Mutex<Vec<WebhookStatus>>,
 ) {
-    let (mut tasks, rosters) = (JoinSet::new(), Arc::new(rosters::Rosters::default()));
+    let (mut tasks, shared) = (JoinSet::new(), Arc::<runner::Shared>::default());
     let mut running = HashMap::<(String, u64), AbortHandle>::new();
     loop {
         let Ok(wanted) = endpoints::all(&*dispatch.service).await else {
@@ -94,7 +95,7 @@ async fn run_own(
                 tasks.spawn(runner::run(
                     dispatch.clone(),
                     timeline.clone(),
-                    rosters.clone(),
+                    shared.clone(),
                     endpoint,
                 ))
             });

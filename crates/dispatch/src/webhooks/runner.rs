@@ -15,35 +15,41 @@ use convoy_service::{Charter, FeedPage, Result, ServiceError};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::assessed::Assessed;
+use super::assessed::{Assessed, Interned};
 use super::delivery::Delivery;
 use super::endpoints::{self, Endpoint};
 use super::lane::{self, Gate};
 use super::memory::{HeldEvent, Memory, Next};
 use super::message::{Message, Writer};
 use super::policy::{Judge, Notice, members_in};
-use super::restated;
 use super::rosters::Rosters;
 use super::state::{self, State, order};
 use super::timeline::Timeline;
 use super::voided::{self, Voiding};
+use super::{restated, silences};
 use crate::Dispatch;
 use crate::board::Board;
 use crate::losses::{self, exact_groups, next_with_groups};
 use crate::rules::Rules;
 use crate::store::{self, Stored};
 use crate::triage::lost_groups;
-use convoy_triage::{Assessment, Silence};
 use convoy_triage::{IncidentId, IncidentKind, is_end};
 
 const FEED_WAIT: Duration = Duration::from_secs(10);
 const RESTART_GAP: Duration = Duration::from_millis(200);
 
+/// What the endpoints hold once between them.
+#[derive(Default)]
+pub struct Shared {
+    rosters: Rosters,
+    assessments: Arc<Interned>,
+}
+
 /// Runs both of an endpoint's lanes, and returns once it has been changed.
 pub async fn run(
     dispatch: Arc<Dispatch>,
     timeline: Arc<Timeline>,
-    rosters: Arc<Rosters>,
+    shared: Arc<Shared>,
     endpoint: Stored<Endpoint>,
 ) {
     let (name, version, endpoint) = (endpoint.name, endpoint.version, Arc::new(endpoint.value));
@@ -57,8 +63,8 @@ pub async fn run(
     // In a task of its own, so that the work on a large slice does not delay it.
     let (mut alarms, stored) =
         (JoinSet::new(), Stored { name: name.clone(), version, value: endpoint.clone() });
-    let shared = (timeline.clone(), gate.clone(), voiding.clone());
-    alarms.spawn(lane::own::run(dispatch.clone(), stored, shared));
+    let of_both = (timeline.clone(), gate.clone(), voiding.clone());
+    alarms.spawn(lane::own::run(dispatch.clone(), stored, of_both));
     loop {
         let outcome = async {
             let delivery = Delivery {
@@ -67,7 +73,7 @@ pub async fn run(
                 parallel,
                 gate: gate.clone(),
             };
-            let mut runner = Runner::load(&dispatch, &rosters, &name, &endpoint, delivery).await?;
+            let mut runner = Runner::load(&dispatch, &shared, &name, &endpoint, delivery).await?;
             if must_void {
                 runner.delivery.void(&mut runner.state, &voiding).await?;
                 must_void = false;
@@ -98,7 +104,7 @@ pub async fn first_readable(dispatch: &Dispatch, slice: Slice) -> Result<Slice> 
 
 struct Runner<'a> {
     dispatch: &'a Dispatch,
-    rosters: &'a Rosters,
+    shared: &'a Shared,
     endpoint: &'a Arc<Endpoint>,
     charter: Arc<Charter>,
     assessed: Assessed,
@@ -115,7 +121,7 @@ struct Runner<'a> {
 impl<'a> Runner<'a> {
     async fn load(
         dispatch: &'a Dispatch,
-        rosters: &'a Rosters,
+        shared: &'a Shared,
         name: &'a str,
         endpoint: &'a Arc<Endpoint>,
         delivery: Delivery,
@@ -123,10 +129,11 @@ impl<'a> Runner<'a> {
         let service = &*dispatch.service;
         let state = State::load(service, name).await?;
         let (charter, through) = (service.charter()?, state.progress.after.through());
-        let assessed = Assessed::load(service, charter.settings, through).await?;
+        let assessed =
+            Assessed::load(service, shared.assessments.clone(), charter.settings, through).await?;
         Ok(Self {
             dispatch,
-            rosters,
+            shared,
             endpoint,
             charter,
             assessed,
@@ -231,15 +238,18 @@ impl<'a> Runner<'a> {
         let mut memory = self.memory_at(rules, slice, is_forward).await?;
         if is_forward {
             // What triage has raised up to there is skipped too.
-            self.triaged(rules, slice, &mut memory).await?;
+            self.concerns(rules, slice, &mut memory).await?;
+            self.tell_silences(rules, slice, false).await?;
         }
         self.state.advance(&memory, Cursor::after_slice(slice));
         Ok(())
     }
 
-    /// What still holds of the memory at another slice, which the assessments have reached.
+    /// What still holds of the memory at another slice, which the assessments have reached. That of
+    /// the silences is moved in place.
     async fn memory_at(&mut self, rules: &Rules, slice: Slice, is_forward: bool) -> Result<Memory> {
         let mut memory = self.state.memory().clone();
+        memory.told.extend(self.state.silences().told.clone());
         if memory == Memory::default() {
             return Ok(memory);
         }
@@ -252,6 +262,7 @@ impl<'a> Runner<'a> {
         let (filter, assessed) = (&self.endpoint.filter, &self.assessed.latest);
         let judge = Judge::new(&self.charter, (filter, rules), slice, assessed, before);
         memory.move_to(&judge, &self.assessed.open_at(slice), is_forward);
+        self.state.replace_silences(memory.split_silences());
         Ok(memory)
     }
 
@@ -264,7 +275,9 @@ impl<'a> Runner<'a> {
         }
         let (service, webhook) = (&*self.dispatch.service, self.state.name);
         self.roster = None;
-        self.assessed = Assessed::load(service, self.charter.settings, oldest).await?;
+        self.assessed =
+            Assessed::load(service, self.shared.assessments.clone(), self.charter.settings, oldest)
+                .await?;
         let rules = self.dispatch.rules.current(service).await?;
         self.delivery.timeline.confirm(oldest).await;
         self.restate_silences(&rules, oldest).await?;
@@ -310,7 +323,7 @@ impl<'a> Runner<'a> {
         };
         let decided = lane.run(decide).await;
         if let Some(roster) = self.roster.take() {
-            self.roster = Some(self.rosters.advance(lane, roster, events.clone()).await);
+            self.roster = Some(self.shared.rosters.advance(lane, roster, events.clone()).await);
         }
         Ok(decided)
     }
@@ -348,13 +361,14 @@ impl<'a> Runner<'a> {
                 (Vec::from_iter(memory.held.keys().cloned()), self.roster(slice).await?);
             self.release(rules, slice, &roster, &held, &mut memory).await?;
         }
-        let messages = self.triaged(rules, slice, &mut memory).await?;
+        let messages = self.concerns(rules, slice, &mut memory).await?;
         self.delivery.deliver(&mut self.state, &mut messages.into_iter()).await?;
         let ends = memory.held.iter().filter(|(_, held)| held.next() == Some(Next::End));
         let ends = Vec::from_iter(ends.map(|(id, _)| id.clone()));
         if !ends.is_empty() {
             self.release(rules, slice, &Roster::default(), &ends, &mut memory).await?;
         }
+        self.tell_silences(rules, slice, true).await?;
         self.state.progress.lost_slices += self.lost_among(slice..=slice);
         self.state.advance(&memory, Cursor::after_slice(slice));
         Ok(())
@@ -369,21 +383,17 @@ impl<'a> Runner<'a> {
         let after = self.state.progress.after;
         let writer = Writer { charter: &self.charter, rules, assessed: &self.assessed.latest };
         for first in voided::among(&self.delivery.timeline.descent, after.slice + 1..=slice) {
-            // What an original of release 0.6.1 foretold of that slice is voided too, and so must be told again.
-            let told = self.state.memory().told.iter();
-            let foretold = told.filter(|(id, it)| id.group().is_none() && it.since == Some(first));
-            let forgotten = foretold.map(|(id, _)| Memory::default().entry(id)).collect();
-            self.state.learn(forgotten);
-            // The original may have ended those that outlast the restore.
-            let again = self.state.memory().told.keys().filter_map(|id| {
-                let assessment = writer.assessed.get(id).filter(|it| it.raised < first)?;
-                let silence = assessment.silence.filter(|it| it.ended.is_none())?;
-                Some(writer.of_silence(assessment, silence, slice))
-            });
-            let mut again = Vec::from_iter(again).into_iter();
-            self.delivery.deliver(&mut self.state, &mut again).await?;
+            silences::restate(&writer, [first, slice], &mut self.state, &self.delivery).await?;
         }
         Ok(())
+    }
+
+    async fn tell_silences(&mut self, rules: &Rules, slice: Slice, sends: bool) -> Result<()> {
+        let (charter, assessed, nobody) =
+            (&*self.charter, &*self.assessed.latest, Roster::default());
+        let judge = Judge::new(charter, (&self.endpoint.filter, rules), slice, assessed, &nobody);
+        let writer = Writer { charter, rules, assessed };
+        silences::tell((&judge, &writer), &mut self.state, sends.then_some(&self.delivery)).await
     }
 
     /// If the groups restart in this slice, delivers the ends that the feed lacks, and then word of that.
@@ -438,8 +448,8 @@ impl<'a> Runner<'a> {
         Ok(self.roster.clone().unwrap_or_default())
     }
 
-    /// The messages of the alerts that have no event in the feed.
-    async fn triaged(
+    /// The messages of the groups that have become alerts without an event in the feed.
+    async fn concerns(
         &mut self,
         rules: &Rules,
         slice: Slice,
@@ -454,8 +464,7 @@ impl<'a> Runner<'a> {
         let filter = &self.endpoint.filter;
         let judge = Judge::new(&self.charter, (filter, rules), slice, &assessed, &roster);
         let writer = Writer { charter: &self.charter, rules, assessed: &assessed };
-        let wants =
-            |wanted| filter.types.is_empty() || filter.types.iter().any(|it| Some(*it) == wanted);
+        let wants = |wanted| filter.types.is_empty() || filter.types.contains(&wanted);
         let (mut messages, mut rosters) = (Vec::new(), BTreeMap::from([(slice, roster.clone())]));
         let mut late = Vec::new();
         let mut add = |mut message: Message, memory: &Memory| {
@@ -464,30 +473,11 @@ impl<'a> Runner<'a> {
         };
         for assessment in assessed.values() {
             let id = &assessment.incident;
-            if let Some(silence) = assessment.silence {
-                // An alarm's end is due here only if release 0.6.1 has sent its start.
-                if assessment.is_from_ledger() && silence.ended.is_none() {
-                    continue;
-                }
-                let members = std::slice::from_ref(&id.vehicle);
-                // Only its end may show that it is out of its mute.
-                let may_start = assessment.slice == slice && !assessment.is_from_ledger();
-                let open = (silence.ended.is_some() && may_start).then(|| {
-                    let silence = Some(Silence { ended: None, ..silence });
-                    Assessment { silence, ..Assessment::clone(assessment) }
-                });
-                for it in open.iter().chain([&**assessment]).filter(|_| wants(None)) {
-                    if memory.hear(&judge, it, id.subject.kind(), members) {
-                        add(writer.of_silence(it, it.silence.unwrap_or(silence), slice), memory);
-                    }
-                }
-                continue;
-            }
             if let Some(bygone) = &assessment.bygone {
                 if memory.hear(&judge, assessment, IncidentKind::Stationary, &bygone.members) {
                     let both = writer.of_bygone(assessment, bygone).into_iter().flatten();
                     let types = [EventType::GroupChanged, EventType::GroupEnded];
-                    let wanted = both.zip(types).filter(|it| wants(Some(it.1)));
+                    let wanted = both.zip(types).filter(|it| wants(it.1));
                     let mut wanted = Vec::from_iter(wanted.map(|it| it.0));
                     // The endpoint has been told only once it has the last.
                     wanted
@@ -506,7 +496,7 @@ impl<'a> Runner<'a> {
                 }
                 None => memory.hear_last(&judge, &assessment.incident),
             };
-            if is_due && wants(Some(EventType::GroupChanged)) {
+            if is_due && wants(EventType::GroupChanged) {
                 // The message is dated when the alert was raised, which may be some slices back.
                 if let Entry::Vacant(unknown) = rosters.entry(assessment.raised) {
                     let read = exact_groups(self.dispatch, assessment.raised);

@@ -177,8 +177,13 @@ pub struct State<'a> {
     service: &'a dyn Service,
     pub name: &'a str,
     pub progress: Progress,
+    /// Of the incidents that have events in the feed. Each slice works on a copy.
     memory: Memory,
-    /// Whether the memory may differ from what is saved.
+    /// Of silences and breaches. An outage opens one for every guarded vehicle, so this is never copied.
+    silences: Memory,
+    /// Those of them whose records are out of date.
+    unsaved: BTreeSet<IncidentId>,
+    /// Whether `memory` may differ from what is saved.
     has_learnt: bool,
     saved: Stored<Progress>,
     /// The part of the saved memory that has a record for each incident.
@@ -192,10 +197,11 @@ impl<'a> State<'a> {
         let saved = saved.ok_or_else(|| ServiceError::NotFound("it was deleted".into()))?;
         let (_, Kept { told, parked, held, alarms }) =
             store::get_or_default(service, &format!("{MEMORY_PREFIX}{name}")).await?;
-        let saved_apart = Memory {
+        let mut saved_apart = Memory {
             told: read_by_id(service, &told_prefix(name)).await?,
             held: read_by_id(service, &held_prefix(name)).await?,
         };
+        let mut silences = saved_apart.split_silences();
         let (mut memory, has_learnt) = (saved_apart.clone(), !told.is_empty());
         for (number, (id, event)) in held.into_iter().enumerate() {
             let unknown = if event.is_alert { Alarm::Calling } else { Alarm::Quiet };
@@ -208,9 +214,31 @@ impl<'a> State<'a> {
         }
         // Release 0.4.0 did not record when it told them, but that was no later than this.
         let remembered = saved.value.remembered().slice;
-        memory.told.values_mut().for_each(|told| _ = told.since.get_or_insert(remembered));
+        let mut unsaved = BTreeSet::new();
+        for (id, told) in memory.split_silences().told {
+            unsaved.insert(id.clone());
+            silences.told.insert(id, told);
+        }
+        for told in memory.told.values_mut().chain(silences.told.values_mut()) {
+            told.since.get_or_insert(remembered);
+        }
         let (progress, saved_at) = (saved.value.clone(), Instant::now());
-        Ok(Self { service, name, progress, memory, has_learnt, saved, saved_apart, saved_at })
+        Ok(Self {
+            service,
+            name,
+            progress,
+            memory,
+            silences,
+            unsaved,
+            has_learnt,
+            saved,
+            saved_apart,
+            saved_at,
+        })
+    }
+
+    pub fn silences(&self) -> &Memory {
+        &self.silences
     }
 
     pub fn memory(&self) -> &Memory {
@@ -218,8 +246,21 @@ impl<'a> State<'a> {
     }
 
     pub fn learn(&mut self, entries: Vec<Entry>) {
-        self.has_learnt |= !entries.is_empty();
-        entries.into_iter().for_each(|entry| self.memory.set(entry));
+        for entry in entries {
+            if entry.id.subject.is_of_triage() {
+                self.unsaved.insert(entry.id.clone());
+                self.silences.set(entry);
+            } else {
+                self.has_learnt = true;
+                self.memory.set(entry);
+            }
+        }
+    }
+
+    /// For a cursor that has been moved.
+    pub fn replace_silences(&mut self, silences: Memory) {
+        let changed = self.silences.told.iter().filter(|it| silences.told.get(it.0) != Some(it.1));
+        self.learn(changed.map(|(id, _)| silences.entry(id)).collect());
     }
 
     /// Moves to a cursor, with the memory as of there. Everything before it must be delivered.
@@ -239,9 +280,32 @@ impl<'a> State<'a> {
     /// Many records take several changes, and only the last moves the cursor. A successor that finds
     /// some of them written judges some delivered events again.
     pub async fn save(&mut self) -> Result<()> {
-        if !self.has_learnt {
-            return self.commit(Vec::new(), self.progress.clone()).await;
+        let prefix = told_prefix(self.name);
+        let write = |id| match self.silences.told.get(id) {
+            Some(told) => store::put(format!("{prefix}{id}"), told),
+            None => store::remove(format!("{prefix}{id}")),
+        };
+        let mut all = Vec::from_iter(self.unsaved.iter().map(write));
+        let apart = self.has_learnt.then(|| self.add_memory(&mut all));
+        let (mut changes, mut bytes) = (Vec::new(), 0);
+        for change in all {
+            if bytes > BYTES_A_CHANGE {
+                self.commit(std::mem::take(&mut changes), self.saved.value.clone()).await?;
+                bytes = 0;
+            }
+            bytes += change.key.len() + change.value.as_ref().map_or(0, |it| it.len());
+            changes.push(change);
         }
+        self.commit(changes, self.progress.clone()).await?;
+        self.unsaved.clear();
+        if let Some(apart) = apart {
+            (self.saved_apart, self.has_learnt) = (apart, false);
+        }
+        Ok(())
+    }
+
+    /// Adds the changes that save `memory`, and returns the part of it that has a record for each incident.
+    fn add_memory(&self, changes: &mut Vec<RecordChange>) -> Memory {
         let (mut kept, mut apart) = (Kept::default(), self.memory.clone());
         let is_plain = |_: &_, it: &mut Held| {
             it.start.is_none() && it.doubted_from.is_none() && it.ended.is_none()
@@ -254,18 +318,8 @@ impl<'a> State<'a> {
         let [told, ended] = difference(&told_prefix(self.name), &old.told, &apart.told);
         let [held, let_go] = difference(&held_prefix(self.name), &old.held, &apart.held);
         let kept = store::put(format!("{MEMORY_PREFIX}{}", self.name), &kept);
-        let (mut changes, mut bytes) = (Vec::new(), 0);
-        for change in [told, held, vec![kept], ended, let_go].into_iter().flatten() {
-            if bytes > BYTES_A_CHANGE {
-                self.commit(std::mem::take(&mut changes), self.saved.value.clone()).await?;
-                bytes = 0;
-            }
-            bytes += change.key.len() + change.value.as_ref().map_or(0, |it| it.len());
-            changes.push(change);
-        }
-        self.commit(changes, self.progress.clone()).await?;
-        (self.saved_apart, self.has_learnt) = (apart, false);
-        Ok(())
+        changes.extend([told, held, vec![kept], ended, let_go].into_iter().flatten());
+        apart
     }
 
     pub async fn save_if_due(&mut self) -> Result<()> {
