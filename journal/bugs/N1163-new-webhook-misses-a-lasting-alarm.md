@@ -1,11 +1,17 @@
-# N1163: a new webhook misses an alarm that has lasted for hours
+# N1163: a new endpoint misses an alarm whose state has lasted for hours
 
-State: open. No fix has been tried. Found by an independent tester (a model).
+State: fixed
 
-**How it shows.** A truck has reported `powerCut` for 130 minutes. An endpoint that is added then gets neither the start nor the end, though the feed and the console have the alert open.
+**Found by** an independent tester (a model).
 
-**Cause,** as read. `open` (`dispatch/src/alarms/mod.rs`) reads two hours of the ledger, but a lasting state makes no entry. The same function restates the open alarms after a restore.
+**How it showed.** A truck reported `powerCut` for 130 minutes. An endpoint that was added then got neither its start nor its end. The same read serves after a restore.
 
-**To try.** Take the open alerts from the sheets, or enter each open one anew every hour.
+**Cause.** `alarms::open` read two hours of the ledger, but a state that lasts makes no entry.
 
-**Test.** [`open/N1163-new-webhook-misses-a-lasting-alarm.py`](../../tests/known-bugs/open/N1163-new-webhook-misses-a-lasting-alarm.py), an expected failure.
+**Fix.** It also reads the hours in which the vehicles' sheets say that open alerts have their last entries. Those may be in an object store, so the recent alarms are sent first, by a read of their own.
+
+**Test.** `a_new_endpoint_is_told_of_a_state_that_has_lasted_for_hours`, in `dispatch/src/reset_tests.rs`.
+
+**Cost.** A new endpoint reads all sheets once, and the last two hours twice.
+
+**Limits.** A state that has lasted for longer than the retention has no entry left, and is still missed.

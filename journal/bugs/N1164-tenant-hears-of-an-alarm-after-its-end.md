@@ -1,11 +1,13 @@
-# N1164: a tenant's webhook hears of an alarm after its end
+# N1164: a tenant's endpoint hears of an alarm after its end
 
-State: open. No fix has been tried. Found by an independent tester (a model).
+State: fixed
 
-**How it shows.** A tenant's receiver is down for 13 minutes. It then gets an alarm's `alert.ranked` after its `guard.ended`, and no end follows. A receiver that keeps the latest message of each ID holds the alert open for ever.
+**Found by** an independent tester (a model).
 
-**Cause,** as read. `is_in_alarm_lane` (`api/src/feed/shares.rs`) leaves out `alert.ranked`, which the alarm lane then overtakes.
+**How it showed.** After an outage of its receiver, a tenant got an alarm's `alert.ranked` after its `guard.ended`.
 
-**To try.** Send a tenant's endpoint no `alert.ranked` of an alarm, as for the service's own.
+**Cause.** That one message of an alarm went by the feed's lane, which the alarms' lane overtakes.
 
-**Test.** [`open/N1164-tenant-hears-of-an-alarm-after-its-end.py`](../../tests/known-bugs/open/N1164-tenant-hears-of-an-alarm-after-its-end.py), an expected failure.
+**Fix.** A tenant's endpoint gets no `alert.ranked` of an alarm, like the service's own. Its feed still has them.
+
+**Test.** `no_line_of_an_alarm_goes_to_a_webhook_by_the_feed`, in `api/src/feed/shares.rs`.

@@ -1,11 +1,15 @@
-# N1168: a receiver's slow body delays the next SOS
+# N1168: the body of an answer that has said 200 delays the next message
 
-State: open. No fix has been tried. Found by an independent tester (a model).
+State: fixed
 
-**How it shows.** A receiver says 200 at once, and ends its body 6 s later. The fourth of four presses takes 18 s, and status has no problem.
+**Found by** an independent tester (a model).
 
-**Cause,** as read. `Sender::post` (`dispatch/src/webhooks/send.rs`) has its verdict from the status, but holds the endpoint's turn while it reads the body, only so that the connection can be used again.
+**How it showed.** A receiver said 200 at once and ended its body 6 s later. The fourth SOS took 18 s.
 
-**To try.** Give the turn back at the status.
+**Cause.** The body was read to its end, for up to 15 s, so that the connection could be used again.
 
-**Test.** [`open/N1168-slow-answer-body-delays-sos.py`](../../tests/known-bugs/open/N1168-slow-answer-body-delays-sos.py), an expected failure.
+**Fix.** It is read for 0.1 s at most. Reading it in the background was rejected, since nothing would bound the open connections.
+
+**Test.** `a_message_is_taken_though_the_body_of_its_answer_never_ends`, in `dispatch/src/webhooks/send.rs`.
+
+**Cost.** Such a receiver gets a new connection for each message, and ten messages a second for each one of `parallel`.
