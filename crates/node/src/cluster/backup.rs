@@ -24,6 +24,7 @@ use super::ClusterNode;
 use super::restore::{self, Backup};
 use crate::codec::encode;
 use crate::control::{Command, annex};
+use crate::history::Pin;
 use crate::history::lineage::SLICE_NOTE;
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::topology::{CONTROL, Placement};
@@ -36,7 +37,7 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const KEEP_CUT: Duration = Duration::from_secs(30);
 
 /// This node's latest cut, under the number of the attempt that asked for it.
-pub type Held = Mutex<Option<(u64, Cut)>>;
+pub type Held = Mutex<Option<(u64, Cut, Pin)>>;
 
 /// Has every node write `backups/NAME` in its folder.
 pub async fn take(node: &ClusterNode, name: String) -> Result<()> {
@@ -146,6 +147,8 @@ impl Call for TakeCut {
         if !problems.is_empty() {
             return Err(unavailable(format!("{address}: {}", problems.join("; "))));
         }
+        // The cut lists files of history, which are linked only when it is saved.
+        let pin = node.histories.pin();
         let cut = node.host.cut(&backup.name).await;
         let mut cut = cut.map_err(|error| rejected(format!("{address}: {error}")))?;
         crate::history::folder::paths(&node.histories)
@@ -156,11 +159,11 @@ impl Call for TakeCut {
         let id = backup.id;
         restore::mark(&mut cut, backup, &*node.view()?);
         cut.set_note(SLICE_NOTE, encode(&settled));
-        *node.backup.lock() = Some((id, cut));
+        *node.backup.lock() = Some((id, cut, pin));
         let holder = node.clone();
         node.spawn(async move {
             sleep(KEEP_CUT).await;
-            holder.backup.lock().take_if(|(attempt, _)| *attempt == id);
+            holder.backup.lock().take_if(|(attempt, ..)| *attempt == id);
         });
         Ok(())
     }
@@ -175,8 +178,9 @@ impl Call for SaveCut {
     type Reply = ();
 
     async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<()> {
-        let held = node.backup.lock().take_if(|(attempt, _)| *attempt == self.attempt);
-        let (_, cut) = held.ok_or_else(|| rejected("it restarted, or another backup has begun"))?;
+        let held = node.backup.lock().take_if(|(attempt, ..)| *attempt == self.attempt);
+        let (_, cut, _pin) =
+            held.ok_or_else(|| rejected("it restarted, or another backup has begun"))?;
         cut.save(self.attempt).await.map_err(rejected)?;
         tracing::info!("saved a backup");
         Ok(())

@@ -493,6 +493,7 @@ impl Compactor<'_> {
         let mut of_log = state.adopted[0].values().copied().chain(recent_from_ms);
         !of_log.any(|from_ms| catalog.is_erasing(from_ms))
             && !state.retired.iter().any(|(segment, _)| state.holds_up_erasure(segment))
+            && !state.has_strays
             && (self.node.env.remote.is_none() || state.is_swept() && state.journaled >= catalog.erased.len())
             // Otherwise this node may have swept the wrong bucket.
             && state.missed_objects().all(|segment| state.is_lost(segment))

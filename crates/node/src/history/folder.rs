@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use convoy_history::Segment;
 use convoy_replica::{Disk, DiskFile, GroupId, is_damage};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::HistoryNode;
 use super::room::Claim;
@@ -112,6 +112,23 @@ impl Folder {
 
     pub async fn read(&self, name: &str, bytes: Range<u64>) -> io::Result<Bytes> {
         self.read_path(self.path(name), bytes).await
+    }
+
+    /// The file that the log wrote under a name, if it is here and has the checksum in its own name.
+    pub async fn read_of_log(&self, name: &str) -> io::Result<Option<Bytes>> {
+        let (folder, prefix) = (self.path(""), format!("{name}."));
+        self.disk
+            .run(move |disk| {
+                for found in disk.list(&folder)?.iter().filter(|it| it.starts_with(&prefix)) {
+                    let file = disk.open(&format!("{folder}/{found}"))?;
+                    let bytes = file.read_at(0, file.size()? as usize)?;
+                    if found.starts_with(&format!("{prefix}{:016x}.", xxh3_64(&bytes))) {
+                        return Ok(Some(bytes.into()));
+                    }
+                }
+                Ok(None)
+            })
+            .await
     }
 
     async fn read_path(&self, path: String, bytes: Range<u64>) -> io::Result<Bytes> {

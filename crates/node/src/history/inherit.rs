@@ -106,7 +106,7 @@ impl Heir<'_> {
     }
 }
 
-/// Asks a log's leader whether it still lists a missing object, once it has read the statements.
+/// Asks a log's leader whether it still lists a missing segment. For an object it first reads the statements.
 #[derive(Serialize, Deserialize)]
 pub struct IsUnexplained(GroupId, Segment);
 
@@ -118,15 +118,17 @@ impl Call for IsUnexplained {
         let history = &*node.of(group)?;
         let replica = &*node.replica(group).ok_or(Fault::Elsewhere(None))?;
         replica.read_barrier().await?;
-        history.require_replayed(node)?;
-        if !history.state.lock().is_lost(&segment) {
-            Heir { node, history, replica }.inherit().await?;
+        if segment.remote.is_some() {
+            history.require_replayed(node)?;
+            if !history.state.lock().is_lost(&segment) {
+                Heir { node, history, replica }.inherit().await?;
+            }
         }
         Ok(history.catalog().segments.contains(&segment))
     }
 }
 
-/// No object is reported as lost before this has said so.
+/// No reader is told that a segment is lost before this has said so.
 pub(super) async fn is_unexplained(
     node: &HistoryNode,
     group: GroupId,

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use convoy_history::{Catalog, Edit};
+use convoy_history::{Catalog, Edit, Segment};
 use convoy_replica::{Applied, Checkpoint, Files, Machine, Replica};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -71,6 +71,7 @@ impl WithHistory {
                 let mut retired = std::mem::take(&mut state.retired);
                 retired.retain(|(segment, _)| !state.holds_up_erasure(segment));
                 (state.retired, state.erased_but_for_lost) = (retired, 0);
+                state.listens_until = None;
             }
             let retired = Arc::make_mut(&mut state.catalog).apply(edit).into_iter();
             if is_order || retired.as_slice().iter().any(|segment| state.calls_for_sweep(segment)) {
@@ -78,7 +79,10 @@ impl WithHistory {
             }
             state.catalog.erased_before_ms.inspect(|&it| history.log.note_erased(it));
             let until = Instant::now() + GRACE;
-            state.retired.extend(retired.filter(|_| is_replaced).map(|segment| (segment, until)));
+            // An export holds retention back with a lease, so what has expired can go at once.
+            let may_be_read = |it: &Segment| is_replaced || state.catalog.is_erasing(it.span_ms.0);
+            let retired = Vec::from_iter(retired.filter(may_be_read));
+            state.retired.extend(retired.into_iter().map(|segment| (segment, until)));
             state.adopted[0].extend(adopted.iter().cloned().zip(starts_ms));
             // An adopted file is a link to one that the log has counted.
             if adopted.is_empty() {

@@ -83,8 +83,10 @@ crate::rpc::calls! {
     214 => other_stores::WriteStore,
 }
 
-/// How long a file outlasts its merge, for the exports and backups that are under way.
+/// How long a file outlasts its merge or erasure, for the exports that are under way.
 const GRACE: Duration = Duration::from_secs(60);
+/// Within this time every running export says again what it holds.
+const HOLDS_HEARD: Duration = GRACE.checked_div(2).expect("two is not zero");
 /// What all of a node's copying and merging may write by default. It is half of what a small cloud disk takes.
 const BYTES_PER_S: f64 = (64 << 20) as f64;
 const REFUSAL_AGE_MAX: Duration = Duration::from_secs(5);
@@ -109,6 +111,13 @@ pub struct HistoryNode {
     log_refused: Mutex<Option<Instant>>,
     /// What edits have added to the disk since the start, less what they have removed.
     growth_bytes: Arc<AtomicI64>,
+    /// Each [`Pin`] shares it.
+    pins: Arc<()>,
+}
+
+/// While it lasts, the node deletes no file that has been struck off.
+pub struct Pin {
+    _count: Arc<()>,
 }
 
 /// One node's copy of one log's history.
@@ -137,6 +146,12 @@ struct State {
     /// The segments' names that exports hold, and until when. A copy that has restarted does not know
     /// them as retired.
     held: BTreeMap<String, Instant>,
+    /// Likewise the files on the disks that they read. See [`read::Holding::files`].
+    held_files: BTreeMap<String, Instant>,
+    /// Until when a copy that has just started may not have heard from every export.
+    listens_until: Option<Instant>,
+    /// Whether files that are neither listed nor retired were left on the disk, for an export or a backup.
+    has_strays: bool,
     /// The log's files that were adopted since its last checkpoint, and before that one, and when
     /// each begins.
     adopted: [BTreeMap<String, Millis>; 2],
@@ -206,6 +221,13 @@ impl State {
         let name = file_name.split('.').next().unwrap_or_default();
         self.held.get(name).is_some_and(|until| *until > Instant::now())
             || self.owed_to_store().any(|segment| segment.name == name)
+    }
+
+    /// Whether an export may still need a file of this disk that has been struck off.
+    fn is_file_held(&self, file_name: &str) -> bool {
+        let name_in_log = file_name.split('.').next().unwrap_or_default();
+        let holds = [file_name, name_in_log].map(|name| self.held_files.get(name).copied());
+        holds.into_iter().chain([self.listens_until]).flatten().any(|until| until > Instant::now())
     }
 
     fn owed_to_store(&self) -> impl Iterator<Item = &Segment> {
@@ -279,11 +301,12 @@ impl History {
         let weak = Arc::downgrade(&node.shared());
         let has_room = move |bytes| weak.upgrade().is_some_and(|it| it.has_room_for_a_log(bytes));
         node.host.store().limit_new_copies(has_room);
+        let listens_until = Some(Instant::now() + HOLDS_HEARD);
         Arc::new(Self {
             group,
             log,
             folder: Folder::new(node, group),
-            state: Mutex::default(),
+            state: Mutex::new(State { listens_until, ..State::default() }),
             changed: Notify::new(),
             uploaded: Notify::new(),
             editing: tokio::sync::Mutex::default(),
@@ -373,7 +396,16 @@ impl HistoryNode {
             claimed_bytes: Default::default(),
             log_refused: Default::default(),
             growth_bytes: Default::default(),
+            pins: Default::default(),
         })
+    }
+
+    pub fn pin(&self) -> Pin {
+        Pin { _count: self.pins.clone() }
+    }
+
+    fn is_pinned(&self) -> bool {
+        Arc::strong_count(&self.pins) > 1
     }
 
     pub fn of(&self, group: GroupId) -> Result<Arc<History>> {

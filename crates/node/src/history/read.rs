@@ -1,5 +1,6 @@
 //! Reading history from whichever holder has a good copy of each piece.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,35 +71,55 @@ impl Call for Suspect {
     }
 }
 
-/// Asks a holder to keep the files of these names a while longer, if they have been merged.
-#[derive(Serialize, Deserialize)]
-pub struct Hold {
-    group: GroupId,
-    /// Sorted.
-    names: Vec<String>,
+/// What a reader has listed.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Holding {
+    /// Those of the segments, which an upload or a rewritten object keeps.
+    names: BTreeSet<String>,
+    /// The names of those files that it reads from the disks. One that the log still had goes by the
+    /// log's name for it.
+    files: Vec<String>,
 }
+
+impl Holding {
+    pub fn add_segment(&mut self, segment: &Segment) {
+        self.names.insert(segment.name.clone());
+        self.files.extend(segment.remote.is_none().then(|| segment.file_name()));
+    }
+
+    pub fn add_file_of_log(&mut self, name: &str) {
+        self.names.insert(name.into());
+        self.files.push(name.into());
+    }
+}
+
+/// Asks a holder to keep some files a while longer, if they have been struck off.
+#[derive(Serialize, Deserialize)]
+pub struct Hold(GroupId, Holding);
 
 impl Call for Hold {
     type Reply = ();
 
     async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<()> {
-        let history = node.of(self.group)?;
+        let Self(group, Holding { names, files }) = self;
+        let (history, now) = (node.of(group)?, Instant::now());
         let state = &mut *history.state.lock();
-        state.held.retain(|_, until| *until > Instant::now());
-        state.held.extend(self.names.iter().map(|name| (name.clone(), Instant::now() + GRACE)));
         for (segment, until) in &mut state.retired {
-            if self.names.binary_search(&segment.name).is_ok() {
-                *until = Instant::now() + GRACE;
+            if names.contains(&segment.name) {
+                *until = now + GRACE;
             }
         }
+        state.held.retain(|_, until| *until > now);
+        state.held.extend(names.into_iter().map(|name| (name, now + GRACE)));
+        state.held_files.retain(|_, until| *until > now);
+        state.held_files.extend(files.into_iter().map(|name| (name, now + GRACE)));
         Ok(())
     }
 }
 
 /// Keeps files readable for as long as it is polled.
-pub async fn hold(node: Arc<HistoryNode>, group: GroupId, mut names: Vec<String>) {
-    names.sort();
-    let call = Hold { group, names };
+pub async fn hold(node: Arc<HistoryNode>, group: GroupId, holding: Holding) {
+    let call = Hold(group, holding);
     loop {
         sleep(GRACE / 3).await;
         tell_holders(&node, group, &call).await;
@@ -291,12 +312,18 @@ impl Reader {
             if let Some(doubt) = answer.map_err(|_| Fault::Slow(file.log.clone()))? {
                 return Err(doubt.into_fault());
             }
-            if !is_unexplained(node, group, &self.segment).await? {
-                let name = &suspect.file_name;
-                return Err(unavailable(format!("{name} has just expired, or been rewritten")));
-            }
+        }
+        // Callers go on without a lost file. One that has only been replaced must have them list again.
+        let may_be_replaced = is_absent || (self.segment.remote.is_none() && !self.is_known_lost());
+        if may_be_replaced && !is_unexplained(node, group, &self.segment).await? {
+            let name = &suspect.file_name;
+            return Err(unavailable(format!("{name} has just expired, or been rewritten")));
         }
         Err(ServiceError::Rejected(file.to_string()).into())
+    }
+
+    fn is_known_lost(&self) -> bool {
+        self.node.of(self.group).is_ok_and(|history| history.state.lock().is_lost(&self.segment))
     }
 }
 
@@ -339,6 +366,11 @@ pub async fn read_file(node: &HistoryNode, group: GroupId, name: &str) -> Result
             }
             _ => {}
         }
+    }
+    // A copy that has restarted keeps a held file without knowing its segment.
+    let is_held = history.state.lock().held_files.contains_key(name);
+    if is_held && let Ok(Some(file)) = history.folder.read_of_log(name).await {
+        return Ok(file);
     }
     let is_it = |loss: &Loss| loss.group == group && loss.name == name;
     match (date_ms, node.host.store().losses().into_iter().find(is_it)) {

@@ -30,7 +30,7 @@ use super::journal::Stored;
 use super::lineage::Heir;
 use super::machine::commit;
 use super::takeover::{announce_deletion, delete};
-use super::{GRACE, History, Job, pace};
+use super::{HOLDS_HEARD, History, Job, pace};
 use crate::RemoteStore;
 use crate::rpc::{Result, unavailable};
 
@@ -95,8 +95,7 @@ pub(super) async fn is_sound(
 pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica) {
     let Some(store) = &node.env.remote else { return miss_store(node, history).await };
     let (mut swept, mut uplink) = (None::<Instant>, Uplink::default());
-    // By then every running export has said again what it holds.
-    let heard_at = Instant::now() + GRACE / 2;
+    let heard_at = Instant::now() + HOLDS_HEARD;
     loop {
         if !replica.state().leading || history.require_replayed(node).is_err() {
             history.note_trouble(Job::Remote, None);

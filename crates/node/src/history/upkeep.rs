@@ -23,6 +23,8 @@ use crate::rpc::{Call, Fault, Result, unavailable};
 /// How often the folder is looked at when nothing has changed, and when something is missing.
 const REST: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// And when files wait to be deleted.
+const STRAYS_REST: Duration = Duration::from_secs(5);
 /// A long backfill reports its progress this often.
 const STINT: Duration = Duration::from_secs(1);
 /// A holder that takes longer over a piece of a copy is passed over.
@@ -131,9 +133,17 @@ impl History {
         let is_stray = |name: &&String| {
             catalog.has_passed(name) && !wanted.contains(*name) && marked(name).is_none()
         };
+        // A disk that is nearly full waits for no export.
+        let (is_pinned, has_room) = (node.is_pinned(), !node.disk_is_nearly_full());
+        let mut has_strays = false;
         for name in present.iter().filter(is_stray) {
-            self.folder.remove(name).await?;
+            if is_pinned || (has_room && self.state.lock().is_file_held(name)) {
+                has_strays = true;
+            } else {
+                self.folder.remove(name).await?;
+            }
         }
+        self.state.lock().has_strays = has_strays;
         // Work that broke off leaves a draft, which may hold fixes that are to be erased.
         for (purpose, work) in [
             ("copy", &self.obtaining),
@@ -162,7 +172,7 @@ impl History {
         };
         if missing.is_empty() {
             self.note_cramped(COPYING, false);
-            return Ok(REST);
+            return Ok(if has_strays { STRAYS_REST } else { REST });
         }
         if node.view().is_ok_and(|it| !it.topology.needs_history(self.group, node.id)) {
             return Ok(remote::INTERVAL);

@@ -30,7 +30,7 @@ use crate::cluster::{losses, lost_logs};
 use crate::history::History;
 use crate::history::folder::Folder;
 use crate::history::lease::{self, Leases};
-use crate::history::read::{Reader, first_to_have, hold, runs};
+use crate::history::read::{Holding, Reader, first_to_have, hold, runs};
 use crate::history::sifting::DELAY_MS_MAX;
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::shard::State;
@@ -66,9 +66,16 @@ pub enum Source {
 }
 
 impl Source {
-    fn name(&self) -> String {
-        let (Self::History(Segment { name, .. }) | Self::Recent(name, _)) = self;
-        name.clone()
+    /// What keeps some sources readable.
+    pub(super) fn holding<'a>(sources: impl IntoIterator<Item = &'a Self>) -> Holding {
+        let mut holding = Holding::default();
+        for source in sources {
+            match source {
+                Self::History(segment) => holding.add_segment(segment),
+                Self::Recent(name, _) => holding.add_file_of_log(name),
+            }
+        }
+        holding
     }
 
     pub fn span_ms(&self) -> Span {
@@ -411,8 +418,8 @@ pub(super) async fn list_present(
     let call = ListArchive(query);
     let listing = node.call_group(group, &call, Bytes::new(), PATIENCE);
     let listing = lost_logs::unless_lost(&node.cluster, group, listing).await?;
-    let names = listing.sources.iter().chain(&listing.repeats).map(Source::name).collect();
-    Ok((listing, AbortOnDropHandle::new(tokio::spawn(hold(node.histories.clone(), group, names)))))
+    let held = Source::holding(listing.sources.iter().chain(&listing.repeats));
+    Ok((listing, AbortOnDropHandle::new(tokio::spawn(hold(node.histories.clone(), group, held)))))
 }
 
 /// [`list_present`], which fails if retention has taken any of what is to be `kept`.

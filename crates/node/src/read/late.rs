@@ -221,7 +221,7 @@ impl LateReader {
         for series in (0..self.series.len()).rev() {
             for number in 0..self.series[series].spans_ms.len() {
                 match self.strike(&mut sieve, series, number).await {
-                    // No export has the fixes of a file that is lost or has expired.
+                    // No export has the fixes of a file that is lost.
                     Ok(()) | Err(Fault::Service(ServiceError::Rejected(_))) => {}
                     Err(fault) => return Err(fault),
                 }

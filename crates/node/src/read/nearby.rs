@@ -12,7 +12,7 @@ use convoy_core::evidence::Tracks;
 use convoy_core::nearby::{Centre, Contacts, Nearby, Search};
 use convoy_core::{Fix, Millis, RangeSet, Vehicle};
 use convoy_formats::archive::{decode_block, split};
-use convoy_history::{Filter, Kind, LATE_AGE_MS_MAX, Segment};
+use convoy_history::{Filter, Kind, LATE_AGE_MS_MAX};
 use convoy_service::{Partial, ServiceError};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -231,17 +231,10 @@ impl Call for SearchNearby {
             let encode = move || {
                 timely.unwrap_or_else(|| late.encode(&window, |_| kind == Kind::Late).into())
             };
-            let names = sources
-                .iter()
-                .map(|it| {
-                    let (Source::History(Segment { name, .. }) | Source::Recent(name, _)) = it;
-                    name.clone()
-                })
-                .collect();
             let _held = AbortOnDropHandle::new(tokio::spawn(hold(
                 node.histories.clone(),
                 node.log_of(self.shard)?,
-                names,
+                Source::holding(&sources),
             )));
             let filter = Arc::new(Filter { keep_from_ms: Millis::MIN, erasures });
             for source in sources {

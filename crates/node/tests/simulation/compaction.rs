@@ -11,6 +11,7 @@ mod reboots;
 mod restored;
 mod room;
 mod stale_map;
+mod under_way;
 mod waits;
 
 use std::collections::BTreeSet;
