@@ -307,7 +307,8 @@ async fn go_back(fronts: &Fronts, random: &mut StdRng, will_be_lost: &AtomicBool
         fronts.start();
         cluster.until("there are three copies", Cluster::is_redundant).await;
         sleep(seconds(random.random_range(0.0..40.0))).await;
-        let take_over = Order::TakeOver { without_lease: false, accept_loss: false };
+        let take_over =
+            Order::TakeOver { without_lease: false, without_journal: false, accept_loss: false };
         cluster.node(0).unwrap().order(take_over).await.unwrap();
     } else {
         fronts.crash(0);

@@ -152,6 +152,7 @@ pub struct Found {
     pub lacks_store: bool,
     /// Whether the set has all that this timeline has ordered, or the operator has said to do without.
     pub is_whole: bool,
+    /// Whether this timeline has taken over, and waits for no store.
     pub has_taken_over: bool,
 }
 

@@ -362,9 +362,11 @@ impl Service for Node {
             Order::TrustStore => Ok(self.base.ask(CONTROL, &SetHome(None)).await?),
             Order::Init => Ok(init::order(&self.cluster).await?),
             Order::StartEmpty { logs } => Ok(lost_logs::start_empty(&self.cluster, &logs).await?),
-            Order::TakeOver { without_lease, accept_loss } => {
-                Ok(take_over(&self.histories, Waivers { without_lease, accept_loss }).await?)
-            }
+            Order::TakeOver { without_lease, without_journal, accept_loss } => Ok(take_over(
+                &self.histories,
+                Waivers { without_lease, without_journal, accept_loss },
+            )
+            .await?),
             Order::Backup { name } => Ok(backup::take(&self.cluster, name).await?),
             order => {
                 if let Order::Remove { node } = &order {

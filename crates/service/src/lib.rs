@@ -175,6 +175,10 @@ pub enum Order {
         /// Go ahead although the store cannot show whether it does.
         #[serde(default)]
         without_lease: bool,
+        /// Stop waiting for a store that does not answer, although erasures and revocations that only
+        /// it has are then undone until it does.
+        #[serde(default)]
+        without_journal: bool,
         /// Go ahead although that deletes objects with history that this cluster may lack.
         #[serde(default)]
         accept_loss: bool,

@@ -14,6 +14,9 @@ use jiff::{Span, SpanRelativeTo, Unit};
 /// An erasure waits no longer to learn whether its vehicle has fixes. It must work while a store is down.
 const LOOK_TIME_MAX: Duration = Duration::from_secs(5);
 
+const ORDERS_AT_RISK: &str = "Without an object store, an erasure or a revocation that only the lost \
+    disks had is undone: give it again";
+
 #[derive(clap::Args)]
 #[command(mut_args = |arg| arg.global(true))]
 pub struct Args {
@@ -108,10 +111,13 @@ enum Action {
     /// of the original's objects that it does not need.
     TakeOver {
         /// Go ahead although the original has left no lease in the store, as releases up to 0.5.0 do not.
-        /// It also ends the wait for a dead store after a restore or trust-disk. Until that answers,
-        /// erased vehicles can be read and revoked tokens work, if only the store knows of them
+        /// If the store does not answer, webhooks are delivered all the same
         #[arg(long)]
         without_lease: bool,
+        /// Also end the wait for a dead store after a restore or trust-disk. Until that answers,
+        /// erased vehicles can be read and revoked tokens work, if only the store knows of them
+        #[arg(long)]
+        without_journal: bool,
         /// Accept that history which only the other cluster has uploaded is deleted, and its later backups spoiled
         #[arg(long)]
         accept_loss: bool,
@@ -254,9 +260,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Action::Remove { node } => (format!("{node} is removed"), Order::Remove { node }),
         Action::TrustDisk { all: true, .. } => {
-            ("the nodes that answered now vote".into(), Order::TrustDisks)
+            (format!("the nodes that answered now vote. {ORDERS_AT_RISK}"), Order::TrustDisks)
         }
-        Action::TrustDisk { .. } => ("the node now votes".into(), Order::TrustDisk),
+        Action::TrustDisk { .. } => {
+            (format!("the node now votes. {ORDERS_AT_RISK}"), Order::TrustDisk)
+        }
         Action::Shards { count } => {
             let goal = count.map_or("as many as the load needs".into(), |it| it.to_string());
             (format!("shards split or merge until there are {goal}"), Order::Shards { count })
@@ -265,8 +273,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::TrustStore => ("uploads go to the nodes' history_store".into(), Order::TrustStore),
         Action::Retain { period, only } => retain(period, only),
         Action::Erase { vehicle } => return erase(&args.connect.connect()?, vehicle).await,
-        Action::TakeOver { without_lease, accept_loss } => {
-            let order = Order::TakeOver { without_lease, accept_loss };
+        Action::TakeOver { without_lease, without_journal, accept_loss } => {
+            let order = Order::TakeOver { without_lease, without_journal, accept_loss };
             return take_over(&args.connect.connect()?, order).await;
         }
         Action::Backup { name } => {

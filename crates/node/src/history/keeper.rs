@@ -350,7 +350,7 @@ impl Call for AskOrders {
         let (view, control) = (node.view()?, node.of(CONTROL)?);
         let (own, log) = (view.cluster, view.topology.name(group));
         let is_current = control.require_revocations(node).is_ok();
-        let has_taken_over = control.is_resumed(node) && control.catalog().lineage.taken.is_some();
+        let has_taken_over = is_current && control.catalog().lineage.taken.is_some();
         let State { orders, places, .. } = &*keeper.state.lock();
         // Another restore may have had other shards. Only a vehicle's first one is the same in all.
         let maps = &view.topology.shard_maps;

@@ -32,9 +32,9 @@ pub const RESTORED_NOTE: &str = "restored-as-1";
 pub(super) const FENCED: &str =
     "a restore of this cluster has taken over its objects; stop one of the two clusters";
 const TOKENS_WAIT: &str = "this cluster takes no issued token and no sign-in until the object store \
-    tells which were revoked. If that is gone, give `convoy admin take-over --without-lease`, and revoke them again";
+    tells which were revoked. If that is gone, give `convoy admin take-over --without-journal`, and revoke them again";
 const FIXES_WAIT: &str = "fixes from before the loss of disks are not read until the object store \
-    tells which were erased. If that is gone, give `convoy admin take-over --without-lease`, and erase them again";
+    tells which were erased. If that is gone, give `convoy admin take-over --without-journal`, and erase them again";
 
 pub(super) fn awaits_store(node: &HistoryNode, lineage: &Lineage) -> bool {
     node.env.remote.is_some() && lineage.unheard.values().any(|it| *it == AWAITS_STORE)
@@ -129,7 +129,8 @@ pub(super) fn warnings(
     node: &HistoryNode,
     history: &History,
 ) -> impl Iterator<Item = &'static str> + use<> {
-    let lineage = &history.catalog().lineage;
+    let catalog = history.catalog();
+    let lineage = &catalog.lineage;
     let blind = "this restore has found no journal, so vehicles that were erased after its backup \
         may be back, and so may revoked tokens. Erase and revoke them again, and then give `convoy admin take-over`";
     let left = "erased fixes remain in the objects of the cluster that this one was restored \
@@ -137,11 +138,18 @@ pub(super) fn warnings(
     let has_left = lineage.has_left_fixes && node.env.remote.is_some();
     let rehearsed = "an earlier drill on these machines has erased vehicles, which this \
         restore still has. Erase them again if that was meant, and then give `convoy admin take-over`";
+    // A disk's journal looks the same whether its cluster ended with it or went on without it.
+    let storeless = "this restore has no object store, so it knows only the erasures and revocations \
+        that its own machines took. If the original ran on while they were down, erase and revoke \
+        again. Then give `convoy admin take-over`";
+    let is_storeless =
+        history.group == CONTROL && catalog.is_muted_drill() && node.env.remote.is_none();
     let has = |is_drills| lineage.unheard.values().any(|it| (*it == NOT_REPEATED) == is_drills);
     let waits = awaits_store(node, lineage);
     let all = [
         (waits, if history.group == CONTROL { TOKENS_WAIT } else { FIXES_WAIT }),
         (has(false) && !waits, blind),
+        (is_storeless, storeless),
         (has(true), rehearsed),
         (has_left, left),
     ];

@@ -153,11 +153,12 @@ impl Call for ForgoStore {
     type Reply = Forgone;
 
     async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<Forgone> {
-        let (history, own) = (&*node.of(self.0)?, node.view()?.cluster);
+        let history = &*node.of(self.0)?;
         let replica = &*node.replica(self.0).ok_or(Fault::Elsewhere(None))?;
         replica.read_barrier().await?;
-        let has_waited = history.catalog().lineage.unheard.contains_key(&own);
-        Heir { node, history, replica }.amend(|it| _ = it.unheard.remove(&own)).await?;
+        let has_waited = history.catalog().lineage.unheard.values().any(|it| *it == AWAITS_STORE);
+        let forgo = |it: &mut Lineage| it.unheard.retain(|_, bound_ms| *bound_ms != AWAITS_STORE);
+        Heir { node, history, replica }.amend(forgo).await?;
         let is_owner = history.is_resumed(node) && !history.catalog().lineage.is_drill();
         Ok(Forgone { has_waited, is_owner })
     }

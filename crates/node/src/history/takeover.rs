@@ -14,7 +14,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::Millis;
 use convoy_history::{
-    Catalog, Edit, JournalEntry, Leases, Lineage, Segment, Statement, Timeline, authors,
+    AWAITS_STORE, Catalog, Edit, JournalEntry, Leases, Lineage, Segment, Statement, Timeline,
+    authors,
 };
 use convoy_replica::{GroupId, Replica};
 use convoy_service::{Descent, EpochCause, ServiceError};
@@ -47,6 +48,8 @@ const PATIENCE: Duration = Duration::from_secs(25);
 pub struct Waivers {
     /// A timeline that has left no lease is gone.
     pub without_lease: bool,
+    /// What only a silent store knows to be erased or revoked may come back.
+    pub without_journal: bool,
     /// History that only the other timelines have may be deleted.
     pub accept_loss: bool,
 }
@@ -56,7 +59,7 @@ fn rejected(why: String) -> Result<()> {
 }
 
 pub async fn take_over(node: &HistoryNode, waivers: Waivers) -> Result<()> {
-    let Waivers { without_lease, accept_loss } = waivers;
+    let Waivers { without_lease, without_journal, accept_loss } = waivers;
     let groups = 0..node.view()?.topology.groups.len() as GroupId;
     let find =
         async |group| node.call_group(group, &FindRivals(group), Bytes::new(), PATIENCE).await;
@@ -65,7 +68,9 @@ pub async fn take_over(node: &HistoryNode, waivers: Waivers) -> Result<()> {
         read_leases(node, BTreeSet::from_iter(rivals).into_iter()).await
     };
     let leases = match leases.await {
-        Err(fault) if without_lease => return go_on_without_store(node, fault).await,
+        Err(fault) if without_lease || without_journal => {
+            return go_on_without_store(node, fault, without_journal).await;
+        }
         leases => leases?,
     };
     if let Some((rival, _)) = leases.iter().find(|(_, lease)| lease.is_none() && !without_lease) {
@@ -104,7 +109,7 @@ pub async fn take_over(node: &HistoryNode, waivers: Waivers) -> Result<()> {
         ));
     }
     let take = async |group| {
-        node.call_group(group, &TakeOver(group, leases.clone()), Bytes::new(), PATIENCE).await
+        node.call_group(group, &TakeOver(group, Some(leases.clone())), Bytes::new(), PATIENCE).await
     };
     try_join_all(groups.map(take)).await?;
     record(node, CONTROL, vec![JournalEntry::Owner]).await?;
@@ -115,14 +120,27 @@ pub async fn take_over(node: &HistoryNode, waivers: Waivers) -> Result<()> {
     Ok(())
 }
 
-/// A store that was lost with the original, or with most disks, must not keep alerts from the webhooks,
-/// nor tokens and fixes from their users.
-async fn go_on_without_store(node: &HistoryNode, fault: Fault) -> Result<()> {
+/// A store that was lost with the original, or with most disks, must not keep alerts from the webhooks.
+/// Tokens and fixes go on waiting for it, unless the operator does without its journal.
+async fn go_on_without_store(
+    node: &HistoryNode,
+    fault: Fault,
+    without_journal: bool,
+) -> Result<()> {
     let (view, Descent { is_drill, .. }) = (node.view()?, descent(node).await?);
     if is_drill {
         gather(node, false).await?;
-        node.call_group(CONTROL, &TakeOver(CONTROL, Leases::new()), Bytes::new(), PATIENCE).await?;
+        node.call_group(CONTROL, &TakeOver(CONTROL, None), Bytes::new(), PATIENCE).await?;
         record(node, CONTROL, vec![JournalEntry::Owner]).await?;
+    }
+    if !without_journal {
+        let done = if is_drill { "delivers webhooks from here on, but " } else { "" };
+        return rejected(format!(
+            "this cluster {done}could not reach the store, so give the order again later. If status \
+             says that tokens or reads wait for the store, they still do. --without-journal ends \
+             that, and brings back the vehicles and tokens whose erasure or revocation only the \
+             store has: {fault}"
+        ));
     }
     let forgo = async |group| node.ask(group, &ForgoStore(group)).await;
     let waited = try_join_all((0..view.topology.groups.len() as GroupId).map(forgo)).await;
@@ -233,15 +251,15 @@ impl Call for FindLastCopies {
     }
 }
 
-/// Tells a log's leader that these leases have stood still.
+/// Tells a log's leader that these leases have stood still. There are none if the store was not reached.
 #[derive(Serialize, Deserialize)]
-pub struct TakeOver(GroupId, Leases);
+pub struct TakeOver(GroupId, Option<Leases>);
 
 impl Call for TakeOver {
     type Reply = ();
 
     async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<()> {
-        let Self(group, leases) = self;
+        let (group, lacks_store, leases) = (self.0, self.1.is_none(), self.1.unwrap_or_default());
         let replica = &*node.replica(group).ok_or(Fault::Elsewhere(None))?;
         let heir = Heir { node, history: &*node.of(group)?, replica };
         replica.read_barrier().await?;
@@ -259,9 +277,12 @@ impl Call for TakeOver {
             node.ask(CONTROL, &BeginEpoch { id, cause: EpochCause::TakeOver }).await?;
         }
         heir.edit(|catalog| {
+            // Only the store's answer or the operator's word ends a wait for it.
+            let mut unheard = catalog.lineage.unheard.clone();
+            unheard.retain(|_, bound_ms| *bound_ms == AWAITS_STORE && lacks_store);
             Some(Edit::Lineage(Lineage {
                 taken: Some(leases.clone()),
-                unheard: Default::default(),
+                unheard,
                 has_left_fixes: false,
                 ..catalog.lineage.clone()
             }))

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A token that is revoked after `take-over --without-lease` with a dead store comes back in the next restore, with no warning.
+"""A token that is revoked after `take-over --without-journal` with a dead store comes back in the next restore, with no warning.
 
 Promise (backup.md): "Revoked tokens stay revoked in the same way" as erasures, which do outlast this.
-Steps: back up. Restore while the store is down, and give `take-over --without-lease`. Revoke a token. The store returns.
+Steps: back up. Restore while the store is down, and give `take-over --without-journal`. Revoke a token. The store returns.
 Restore the same backup on new machines.
 
 --control: a vehicle is erased too, which makes that cluster's journal binding.
@@ -25,7 +25,7 @@ cluster.start(0, 1, 2)
 need(
     until(40, lambda: answer() == 200), "the restore does not start: %s" % (cluster.request(0, "GET", "/v1/zones", token=token),)
 )
-text = cluster.cli("admin", "take-over", "--without-lease")[1]
+text = cluster.cli("admin", "take-over", "--without-journal")[1]
 need("delivers webhooks from here on" in text, text)
 call(cluster, "DELETE", "/v1/tokens/leaked")
 if CONTROL:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With a dead store, `take-over --without-lease` does not read the journal of a node that has just joined.
+"""With a dead store, `take-over --without-journal` does not read the journal of a node that has just joined.
 
 Promise (backup.md): `take-over` "reads the journal of each node that is up", and "revoked tokens stay revoked in the same way".
 Steps: back up three nodes. Add a fourth, and revoke. Restore on three new machines with the store down, start the fourth, and take over.
@@ -33,7 +33,7 @@ for attempt in range(1 if CONTROL else 4):
     cluster.start(3)
     need(until(20, lambda: len((cluster.status() or {}).get("nodes", [])) == 4, 0.02), "the node does not join")
     time.sleep(10 if CONTROL else 0)
-    text = cluster.cli("admin", "take-over", "--without-lease")[1]
+    text = cluster.cli("admin", "take-over", "--without-journal")[1]
     need("delivers webhooks" in text, text)
     time.sleep(8)
     if answer() == 200:

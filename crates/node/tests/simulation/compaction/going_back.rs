@@ -264,7 +264,8 @@ impl Run {
         if !self.model.is_drill {
             return;
         }
-        let order = Order::TakeOver { without_lease: true, accept_loss: true };
+        let order =
+            Order::TakeOver { without_lease: true, without_journal: true, accept_loss: true };
         _ = self.node().order(order).await;
         self.model.is_drill = self.node().descent().await.unwrap().is_drill;
         for (number, backup) in self.backups.iter_mut().enumerate() {

@@ -19,7 +19,8 @@ use crate::recall::{issue, revoke, tokens};
 use crate::runner::run_all;
 use crate::seconds;
 
-const TAKE_OVER: Order = Order::TakeOver { without_lease: false, accept_loss: true };
+const TAKE_OVER: Order =
+    Order::TakeOver { without_lease: false, without_journal: false, accept_loss: true };
 
 /// A cluster with a store, what [`fill`] gives it, and its backup.
 async fn backed_up() -> (Arc<Cluster>, Store, Vec<DiskImage>) {
@@ -337,7 +338,8 @@ fn a_takeover_without_the_store_ends_the_shards_wait_and_its_erasures_follow_whe
         set_silent(&store, true);
         restore(&cluster, &first, Machines::New).await;
         assert!(export(&cluster).await.is_err());
-        let waiver = Order::TakeOver { without_lease: true, accept_loss: false };
+        let waiver =
+            Order::TakeOver { without_lease: true, without_journal: true, accept_loss: false };
         cluster.node(0).unwrap().order(waiver).await.unwrap_err();
         sleep(seconds(5.0)).await;
         assert!(has_private(&cluster).await);

@@ -1,7 +1,7 @@
 //! What a restored cluster learns from the journals, and does with the objects that it inherits.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use convoy_core::evidence::Ask;
 use convoy_core::{Fix, FixBatch, Point, Verdict};
@@ -24,8 +24,12 @@ use crate::runner::run_all;
 use crate::seconds;
 use crate::traffic::Clients;
 
-const TAKE_OVER: Order = Order::TakeOver { without_lease: false, accept_loss: false };
-const TAKE_OVER_AT_A_LOSS: Order = Order::TakeOver { without_lease: false, accept_loss: true };
+const TAKE_OVER: Order =
+    Order::TakeOver { without_lease: false, without_journal: false, accept_loss: false };
+const TAKE_OVER_AT_A_LOSS: Order =
+    Order::TakeOver { without_lease: false, without_journal: false, accept_loss: true };
+const WITHOUT_LEASE: Order =
+    Order::TakeOver { without_lease: true, without_journal: false, accept_loss: false };
 
 /// A cluster that has been backed up. The vehicle `brief` is in only one of its shard's files.
 struct Story {
@@ -451,7 +455,7 @@ fn a_takeover_needs_the_originals_lease_or_the_operators_word() {
         let lease = format!("journal/leases/{}", cluster.charter().cluster);
         story.store.delete(&lease.into()).await.unwrap();
         assert!(order(cluster, TAKE_OVER).await.unwrap_err().contains("--without-lease"));
-        order(cluster, Order::TakeOver { without_lease: true, accept_loss: false }).await.unwrap();
+        order(cluster, WITHOUT_LEASE).await.unwrap();
     });
 }
 
@@ -560,9 +564,12 @@ fn a_dead_store_keeps_no_restore_a_drill() {
         story.restore_in_place().await;
         first_export(cluster).await;
         for without_lease in [false, true] {
-            order(cluster, Order::TakeOver { without_lease, accept_loss: false })
-                .await
-                .unwrap_err();
+            order(
+                cluster,
+                Order::TakeOver { without_lease, without_journal: false, accept_loss: false },
+            )
+            .await
+            .unwrap_err();
             assert_eq!(cluster.node(1).unwrap().descent().await.unwrap().is_drill, !without_lease);
         }
     });
@@ -575,7 +582,8 @@ fn an_erasure_after_a_takeover_with_a_dead_store_binds_later_restores_and_no_run
         let first = story.restore_elsewhere(2, true).await;
         first.heal().await;
         story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6));
-        let blindly = Order::TakeOver { without_lease: true, accept_loss: false };
+        let blindly =
+            Order::TakeOver { without_lease: true, without_journal: true, accept_loss: false };
         assert!(order(&first, blindly).await.unwrap_err().contains("delivers webhooks"));
         story.store.config_mut(|config| config.wait_list_per_call = seconds(0.0));
         erase(&first).await;
@@ -656,7 +664,8 @@ fn nothing_expires_in_a_restore_that_does_without_its_store_until_its_own_order(
         story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6));
         let cluster = story.restore_elsewhere(2, seed == 0).await;
         sleep(seconds(20.0)).await;
-        let blindly = Order::TakeOver { without_lease: true, accept_loss: false };
+        let blindly =
+            Order::TakeOver { without_lease: true, without_journal: true, accept_loss: false };
         assert!(order(&cluster, blindly).await.unwrap_err().contains("delivers webhooks"));
         sleep(seconds(280.0)).await;
         order(&cluster, Order::TrustClock).await.unwrap();
@@ -1025,9 +1034,41 @@ fn tokens_wait_for_the_store_of_a_restore_on_new_machines_or_for_a_takeover() {
             story.store.config_mut(|config| config.wait_list_per_call = seconds(0.0));
             assert_eq!(tokens(&*node).await, [2]);
         } else {
-            let waiver = Order::TakeOver { without_lease: true, accept_loss: false };
+            let waiver =
+                Order::TakeOver { without_lease: true, without_journal: true, accept_loss: false };
             order(&cluster, waiver).await.unwrap_err();
             assert!(tokens(&*node).await.contains(&2));
+        }
+    });
+}
+
+#[test]
+fn a_takeover_without_a_lease_brings_back_nothing_that_a_dead_store_knows_to_be_gone() {
+    run_all(0..2, async |seed| {
+        let story = story_of_a_revocation(1).await;
+        order(&story.original, Order::Erase { vehicle: "brief".into() }).await.unwrap();
+        (0..3).for_each(|server| story.original.crash(server));
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6));
+        let cluster = story.restore_elsewhere(seed + 100, true).await;
+        until_it_says(&cluster, "takes no issued token").await;
+        let said = order(&cluster, WITHOUT_LEASE).await.unwrap_err();
+        sleep(seconds(30.0)).await;
+        let node = cluster.node(0).unwrap();
+        assert!(!node.descent().await.unwrap().is_drill);
+        assert_eq!(timeout(seconds(30.0), tokens(&*node)).await.ok(), None);
+        assert!(export(&cluster).await.is_err());
+        assert!(said.contains("--without-journal"), "{said}");
+
+        if seed == 0 {
+            story.store.config_mut(|config| config.wait_list_per_call = seconds(0.0));
+            assert_eq!(tokens(&*node).await, [2]);
+            assert_eq!(first_export(&cluster).await, story.others());
+        } else {
+            let waiver =
+                Order::TakeOver { without_lease: false, without_journal: true, accept_loss: false };
+            order(&cluster, waiver).await.unwrap_err();
+            assert!(tokens(&*node).await.contains(&2));
+            first_export(&cluster).await;
         }
     });
 }
@@ -1261,7 +1302,8 @@ fn a_last_copy_waits_for_a_dead_store_with_what_it_may_have_missed_and_with_noth
         assert!(status.lag_slices <= 1);
 
         if seed == 1 {
-            let waiver = Order::TakeOver { without_lease: true, accept_loss: false };
+            let waiver =
+                Order::TakeOver { without_lease: true, without_journal: true, accept_loss: false };
             order(cluster, waiver).await.unwrap();
             assert_eq!(tokens(&*node).await, [1, 2]);
             first_export(cluster).await;
@@ -1280,7 +1322,8 @@ fn a_last_copy_waits_for_a_dead_store_with_what_it_may_have_missed_and_with_noth
 fn the_order_that_ends_a_restored_last_copys_wait_fails_only_if_objects_are_left_to_take() {
     run_all(0..2, async |seed| {
         let story = Story::new(1).await;
-        let waiver = || Order::TakeOver { without_lease: true, accept_loss: false };
+        let waiver =
+            || Order::TakeOver { without_lease: true, without_journal: true, accept_loss: false };
         story.restore_in_place().await;
         story.original.heal().await;
         story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6 * seed as f64));
@@ -1326,19 +1369,19 @@ fn a_restore_on_machines_that_were_drained_since_warns_of_erasures_that_they_may
 
 /// Their disks are as they would be had they died at the backup, and others taken the erasure.
 #[test]
-#[should_panic(expected = "N128")]
-fn open_n128_a_restore_on_machines_that_were_dead_at_an_erasure_repeats_it_or_warns() {
-    static IS_RIGHT: AtomicBool = AtomicBool::new(false);
+fn a_restore_without_a_store_warns_of_orders_that_its_machines_may_have_missed() {
     run_all(0..1, async |seed| {
         let cluster = Cluster::found(seed, 3).await;
         upload_more(&cluster).await;
         let images = back_up(&cluster, "then").await;
         order(&cluster, Order::Erase { vehicle: "later-0".into() }).await.unwrap();
         restart_from(&cluster, &images).await;
-        let is_erased = first_export(&cluster).await.len() == 59;
-        IS_RIGHT.store(is_erased || warns_of_no_journal(&cluster).await, Relaxed);
+        let status = until_it_says(&cluster, "erase and revoke again").await;
+        assert!(status.warnings.iter().any(|it| it.contains("has no object store")));
+        cluster.heal().await;
+        order(&cluster, TAKE_OVER).await.unwrap();
+        cluster.until("it warns no more", |status| status.problems.is_empty()).await;
     });
-    assert!(IS_RIGHT.load(Relaxed), "N128: the vehicle is back, unnoticed");
 }
 
 #[test]
