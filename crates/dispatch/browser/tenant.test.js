@@ -35,7 +35,7 @@ fleet.add([...rivals, "bee::truck-1", "bee::truck-2"], (seconds) => [15 * second
 let sharedLink = "";
 
 test("a tenant follows, tags and guards its own trucks, and is sent nothing of a rival's", async () => {
-  const wanted = { name: "ana", scopes: ["dispatch"], tenant: "bee" };
+  const wanted = { name: "ana", scopes: ["dispatch"], tenant: "bee", adopt: true };
   const { token } = await cluster.ask("POST", "/v1/tokens", wanted);
   await page.goto(url);
   await page.getByLabel("Token").fill(token);
@@ -72,7 +72,7 @@ test("a tenant follows, tags and guards its own trucks, and is sent nothing of a
 });
 
 test("a tenant's search covers more vehicles than its map shows, and only its own", async () => {
-  const wanted = { name: "ben", scopes: ["read", "ingest"], tenant: "large" };
+  const wanted = { name: "ben", scopes: ["read", "ingest"], tenant: "large", adopt: true };
   const { token } = await cluster.ask("POST", "/v1/tokens", wanted);
   const headers = { authorization: `Bearer ${token}`, "content-type": "text/csv" };
   const count = async (/** @type {string} */ text) =>
@@ -107,7 +107,7 @@ test("the control room can follow a tenant's link, and those in the log", async 
 });
 
 test("saving a truck's tags takes its haulier's watch over, and the page says whose it is", async () => {
-  const wanted = { name: "cem", scopes: ["dispatch"], tenant: "bee" };
+  const wanted = { name: "cem", scopes: ["dispatch"], tenant: "bee", adopt: true };
   const { token } = await cluster.ask("POST", "/v1/tokens", wanted);
   const headers = { authorization: `Bearer ${token}` };
   const watch = async (/** @type {boolean} */ watched) =>

@@ -261,6 +261,10 @@ impl Service for Node {
         Ok(read::find::gather(&self.reads, phrase, prefix).await?)
     }
 
+    async fn vehicle_with_prefix(&self, prefix: &str) -> Result<Option<Vehicle>> {
+        Ok(read::prefix::find_any(self.reads.clone(), prefix).await?)
+    }
+
     async fn append(&self, changes: Vec<RecordChange>, append: Append) -> Result<()> {
         let call = AppendEntries::new(ChangeRecords::new(&self.control, changes), append)?;
         Ok(self.base.ask_to_store(CONTROL, &call, call.payload_bytes()).await?)

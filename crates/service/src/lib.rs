@@ -413,6 +413,9 @@ pub trait Service: Send + Sync + 'static {
     /// At most `limit` of the vehicles last seen in an area, of those whose IDs begin with `prefix`.
     async fn sight(&self, area: Area, limit: usize, prefix: &str) -> Result<Partial<Sighting>>;
 
+    /// One of the vehicles whose IDs begin so, if any has a stored fix, however old.
+    async fn vehicle_with_prefix(&self, prefix: &str) -> Result<Option<Vehicle>>;
+
     /// Who came near a vehicle or a place, by the timely and the kept fixes.
     async fn nearby(
         &self,

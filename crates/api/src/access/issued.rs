@@ -35,6 +35,8 @@ const LEASE: Duration = Duration::from_secs(10);
 const READ_TIME_MAX: Duration = Duration::from_secs(2);
 /// How long a known token waits to hear whether it has been revoked.
 const CHECK_TIME_MAX: Duration = Duration::from_millis(250);
+/// For the search of a new tenant's prefix. A client must still be waiting for the answer.
+const SEARCH_TIME_MAX: Duration = Duration::from_secs(8);
 
 /// This node's copy of the tokens, and of the identity provider's settings.
 pub(crate) struct Issued {
@@ -269,6 +271,9 @@ pub(crate) struct NewToken {
     pub tenant: Option<Tenant>,
     /// By default it never expires.
     pub expires_in_s: Option<u32>,
+    /// For a tenant's first token: the vehicles whose IDs already begin with `TENANT::` are its own.
+    #[serde(default)]
+    pub adopt: bool,
 }
 
 #[derive(Serialize, utoipa::ToSchema)]
@@ -300,7 +305,7 @@ pub(super) async fn make(
     what: &str,
 ) -> Result<Token, ApiError> {
     require_keys(api)?;
-    let NewToken { name, scopes, tenant, expires_in_s } = new;
+    let NewToken { name, scopes, tenant, expires_in_s, .. } = new;
     if !(1..=NAME_BYTES_MAX).contains(&name.len()) || name.contains(char::is_control) {
         return Err(ApiError::bad_request(format!(
             "a name is 1 to {NAME_BYTES_MAX} bytes on one line"
@@ -332,18 +337,43 @@ pub(super) async fn make(
     Ok(Token { token: Some(token), ..made })
 }
 
+/// Fails if a tenant's first token would get vehicles that are there already. They may be its own, which
+/// a bridge has sent, or a stranger's. Only the admin knows.
+async fn require_no_strangers(api: &Api, tenant: &Tenant) -> convoy_service::Result<()> {
+    if all(&*api.service).await?.iter().any(|it| it.tenant.as_ref() == Some(tenant)) {
+        return Ok(());
+    }
+    let prefix = tenant.prefix();
+    let doubt = match timeout(SEARCH_TIME_MAX, api.service.vehicle_with_prefix(&prefix)).await {
+        Ok(Ok(None)) => return Ok(()),
+        Ok(Ok(Some(vehicle))) => format!("there are some, such as {vehicle:?}"),
+        Ok(Err(error @ ServiceError::Unavailable(_))) => return Err(error),
+        Ok(Err(error)) => format!("the search for them failed ({error})"),
+        Err(_) => "the search for them takes too long".into(),
+    };
+    Err(ServiceError::Rejected(format!(
+        "the tenant's first token gets every vehicle whose ID begins with {prefix}, with its \
+         history, and {doubt}. If all such are the tenant's, add `adopt` (--adopt). Otherwise \
+         choose another name"
+    )))
+}
+
 /// Make a token
 #[utoipa::path(post, path = "/v1/tokens", operation_id = "make_token", tag = "cluster",
     request_body = NewToken,
     responses(
         (status = 200, description = "It holds on every node", body = Token),
-        (status = 409, description = "There are too many, or no keys", body = ErrorBody),
+        (status = 409, description = "There are too many, or no keys, or a new tenant would get vehicles without `adopt`", body = ErrorBody),
     ))]
 pub(crate) async fn post(
     caller: Allowed<scope::Admin>,
     api: ApiState,
     JsonBody(new): JsonBody<NewToken>,
 ) -> Result<Json<Token>, ApiError> {
+    require_keys(&api)?;
+    if let Some(tenant) = new.tenant.as_ref().filter(|_| !new.adopt) {
+        require_no_strangers(&api, tenant).await?;
+    }
     make(&api, new, None, caller.name, "token.made").await.map(Json)
 }
 

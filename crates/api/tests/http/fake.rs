@@ -462,6 +462,13 @@ impl Service for Fake {
         Ok(Partial::default())
     }
 
+    async fn vehicle_with_prefix(&self, prefix: &str) -> Result<Option<Vehicle>> {
+        let batches = self.export(0, Millis::MAX).await?;
+        let batches: Vec<_> = futures::TryStreamExt::try_collect(batches).await?;
+        let mut ids = batches.iter().flat_map(ReceivedBatch::iter).map(|row| row.0);
+        Ok(ids.find(|id| id.starts_with(prefix.as_bytes())).map(Vehicle::from_utf8_lossy))
+    }
+
     async fn append(&self, changes: Vec<RecordChange>, append: Append) -> Result<()> {
         if self.script.lock().refuses_appends {
             self.script.lock().appends_refused += 1;

@@ -26,8 +26,8 @@ pub async fn issue(node: &Node, admin: &str, new: Value) -> String {
 }
 
 pub async fn tenant(node: &Node, admin: &str, name: &str) -> String {
-    issue(node, admin, json!({"name": name, "scopes": ["ingest", "dispatch"], "tenant": name}))
-        .await
+    let scopes = ["ingest", "dispatch"];
+    issue(node, admin, json!({"name": name, "scopes": scopes, "tenant": name, "adopt": true})).await
 }
 
 pub async fn other_node(fake: &Arc<Fake>) -> Node {
@@ -660,8 +660,12 @@ async fn the_log_tells_whose_a_plan_without_an_author_is() {
         assert_eq!(status(request.json(&json!({"vehicles": [vehicle]}))).await, 204);
     }
     status(node.request(Method::DELETE, "/v1/tokens/bee").bearer_auth(&admin)).await;
-    let bee =
-        issue(&node, &admin, json!({"name": "new", "scopes": ["dispatch"], "tenant": "bee"})).await;
+    let bee = issue(
+        &node,
+        &admin,
+        json!({"name": "new", "scopes": ["dispatch"], "tenant": "bee", "adopt": true}),
+    )
+    .await;
     for plan in
         node.fake.script.lock().records.values_mut().filter(|it| it.key.starts_with("plan/"))
     {
@@ -706,11 +710,18 @@ async fn open_s5_a_tenant_does_not_learn_when_the_group_that_it_joins_began() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "S6")]
-async fn open_s6_a_new_tenant_gets_no_vehicle_that_only_happens_to_have_its_prefix() {
+async fn a_new_tenant_gets_the_vehicles_that_have_its_prefix_only_if_it_is_to_adopt_them() {
     let (node, [ingest, .., admin]) = with_tokens().await;
     let fix = node.get("/v1/osmand?id=bee::truck&lat=52.5&lon=13.4");
     assert_eq!(status(fix.bearer_auth(ingest)).await, 200);
+    let plainly = |tenant: &str| {
+        let new = json!({"name": "office", "scopes": ["read"], "tenant": tenant});
+        node.request(Method::POST, "/v1/tokens").bearer_auth(&admin).json(&new)
+    };
+    assert!(json(plainly("bee"), 409).await.to_string().contains("bee::truck"));
+    assert_eq!(status(plainly("be")).await, 200);
+
     let export = node.get("/v1/export").bearer_auth(tenant(&node, &admin, "bee").await);
-    assert!(!text(export).await.contains("truck"), "S6");
+    assert!(text(export).await.contains("truck"));
+    assert_eq!(status(plainly("bee")).await, 200);
 }

@@ -25,6 +25,9 @@ enum Action {
         /// Confine it to this tenant's vehicles
         #[arg(long, value_name = "NAME")]
         tenant: Option<String>,
+        /// Confirm that the vehicles whose IDs already begin with `NAME::` are this new tenant's
+        #[arg(long, requires = "tenant")]
+        adopt: bool,
         /// Let it expire after so many days [default: never]
         #[arg(long, value_parser = clap::value_parser!(u32).range(1..=36_500))]
         days: Option<u32>,
@@ -40,9 +43,9 @@ pub async fn run(args: Args) -> Result<()> {
     const PATH: &str = "/v1/tokens";
     let client = args.connect.connect()?;
     match args.action {
-        Action::Add { name, scopes, tenant, days } => {
+        Action::Add { name, scopes, tenant, adopt, days } => {
             let seconds = days.map(|days| days * 86_400);
-            let new = json!({ "name": name, "scopes": scopes, "tenant": tenant, "expires_in_s": seconds });
+            let new = json!({ "name": name, "scopes": scopes, "tenant": tenant, "adopt": adopt, "expires_in_s": seconds });
             let made: Value = client.request_json(Method::POST, PATH, |it| it.json(&new)).await?;
             println!("{}", made["token"].as_str().unwrap_or_default());
         }

@@ -16,6 +16,7 @@ pub mod late;
 pub mod nearby;
 pub mod pages;
 pub mod paths;
+pub mod prefix;
 pub mod published;
 pub mod recall_sleepers;
 pub mod screen;

@@ -191,6 +191,34 @@ fn an_emptied_node_votes_before_it_has_the_history_and_status_counts_the_copies(
 }
 
 #[test]
+fn a_prefix_is_found_on_the_map_and_in_timely_and_late_history() {
+    run_all(0..2, async |seed| {
+        let (cluster, clients, _) = found(seed, 4).await;
+        let node = cluster.node(3).unwrap();
+        let mut batch = FixBatch::default();
+        for (id, age_ms) in [("old::truck", 0), ("late::truck", 3_600_000)] {
+            let fix = Fix::new(cluster.now_ms() - age_ms, Point::from_degrees(50.0, 8.0));
+            batch.push(id.as_bytes(), &fix).unwrap();
+        }
+        node.ingest("", batch).await;
+        sleep(seconds(2.0)).await;
+        let find = async |prefix| node.vehicle_with_prefix(prefix).await.unwrap();
+        assert_eq!(find("old::").await, Some("old::truck".into()));
+
+        sleep(seconds(100.0)).await;
+        clients.stop().await;
+        sleep(seconds(900.0)).await;
+        let on_map = node.vehicles_named(convoy_service::Phrase::new(""), "old::").await.unwrap();
+        assert_eq!(on_map.found.total, 0);
+        assert_eq!(find("old::").await, Some("old::truck".into()));
+        assert_eq!(find("late::").await, Some("late::truck".into()));
+        for unused in ["a::", "ol::", "zz::"] {
+            assert_eq!(find(unused).await, None);
+        }
+    });
+}
+
+#[test]
 fn history_survives_the_move_of_every_copy() {
     run_all(0..4, async |seed| {
         let (cluster, clients, _) = found(2 * seed, 6).await;

@@ -97,7 +97,8 @@ impl Settings {
         if scopes.is_empty() {
             return Err(format!("{name} has no role of convoy's in the claim {roles_claim:?}"));
         }
-        Ok(NewToken { name, scopes, tenant, expires_in_s: self.session_s.or(Some(12 * 3_600)) })
+        let expires_in_s = self.session_s.or(Some(12 * 3_600));
+        Ok(NewToken { name, scopes, tenant, expires_in_s, adopt: false })
     }
 }
 

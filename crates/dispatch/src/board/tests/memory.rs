@@ -370,6 +370,10 @@ impl Service for Memory {
         lacking()
     }
 
+    async fn vehicle_with_prefix(&self, _: &str) -> Result<Option<Vehicle>> {
+        lacking()
+    }
+
     async fn normal_paths(&self, _: Point) -> Result<Vec<Vec<Point>>> {
         lacking()
     }
