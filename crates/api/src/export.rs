@@ -12,8 +12,8 @@ use axum::response::{IntoResponse, Response};
 use convoy_core::time::{TIME_END_MS, rfc3339};
 use convoy_core::{Millis, ReceivedBatch, Vehicle};
 use convoy_formats::write::{self, Columns, TextFormat};
-use convoy_service::Service;
 use convoy_service::wire::export as binary;
+use convoy_service::{RETAINED_FROM_HEADER, Service};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
@@ -229,5 +229,8 @@ pub async fn get(
     let chunks = stream::iter([Ok(format.start())])
         .chain(rest)
         .inspect_err(|error| tracing::warn!(%error, "an export broke off"));
-    Ok(([(header::CONTENT_TYPE, format.media_type())], Body::from_stream(chunks)).into_response())
+    let cut_ms = api.service.retained_from_ms().filter(|it| *it > from_ms);
+    let cut = cut_ms.map(|it| [(RETAINED_FROM_HEADER, rfc3339(it))]);
+    Ok(([(header::CONTENT_TYPE, format.media_type())], cut, Body::from_stream(chunks))
+        .into_response())
 }

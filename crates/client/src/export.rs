@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use convoy_core::time::{TIME_END_MS, rfc3339};
 use convoy_core::{Millis, ReceivedBatch};
+use convoy_service::RETAINED_FROM_HEADER;
 use convoy_service::wire::export::{Decoded, Decoder};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream, try_unfold};
@@ -16,6 +17,12 @@ use crate::{Client, ClientError};
 const SILENCE: Duration = Duration::from_secs(3);
 const MANNER: Manner = Manner::Raced { at_once: 1, silence: SILENCE };
 
+pub struct Export {
+    pub batches: BoxStream<'static, Result<ReceivedBatch, ClientError>>,
+    /// If retention has cut into the window: the instant from which on it is whole, in RFC 3339.
+    pub retained_from: Option<String>,
+}
+
 impl Client {
     /// Every saved fix received in `from_ms..until_ms`, once, in no particular order.
     ///
@@ -26,7 +33,7 @@ impl Client {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch, ClientError>>, ClientError> {
-        self.export_of(None, false, from_ms, until_ms).await
+        Ok(self.export_of(None, false, from_ms, until_ms).await?.batches)
     }
 
     /// [`Self::export`], of one vehicle if one is given, and with the late fixes that were kept if asked.
@@ -36,7 +43,7 @@ impl Client {
         with_late: bool,
         from_ms: Millis,
         until_ms: Millis,
-    ) -> Result<BoxStream<'static, Result<ReceivedBatch, ClientError>>, ClientError> {
+    ) -> Result<Export, ClientError> {
         let mut query = Vec::from_iter(vehicle.map(|id| ("vehicle", id.to_owned())));
         query.extend(with_late.then(|| ("late", "true".to_owned())));
         self.export_by(query, from_ms, until_ms).await
@@ -49,7 +56,7 @@ impl Client {
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch, ClientError>>, ClientError> {
         let query = ["late", "repeats"].map(|it| (it, "true".to_owned()));
-        self.export_by(query.into(), from_ms, until_ms).await
+        Ok(self.export_by(query.into(), from_ms, until_ms).await?.batches)
     }
 
     async fn export_by(
@@ -57,7 +64,7 @@ impl Client {
         mut query: Vec<(&'static str, String)>,
         from_ms: Millis,
         until_ms: Millis,
-    ) -> Result<BoxStream<'static, Result<ReceivedBatch, ClientError>>, ClientError> {
+    ) -> Result<Export, ClientError> {
         query.insert(0, ("format", "binary".to_owned()));
         query.extend((from_ms > 0).then(|| ("from", rfc3339(from_ms))));
         query.extend((until_ms < TIME_END_MS).then(|| ("until", rfc3339(until_ms.max(0)))));
@@ -66,14 +73,19 @@ impl Client {
         let begin = |node| async move {
             let build = |request: RequestBuilder, _| request.query(query);
             let request = self.begin_read(node, "/v1/export", (Duration::ZERO, SILENCE), build);
-            next_batch((request.await?, Decoder::default())).await
+            let response = request.await?;
+            let header = response.headers().get(RETAINED_FROM_HEADER);
+            let retained_from = header.and_then(|it| it.to_str().ok()).map(String::from);
+            Ok((next_batch((response, Decoder::default())).await?, retained_from))
         };
-        Ok(match self.fail_over(MANNER, begin).await? {
+        let (first, retained_from) = self.fail_over(MANNER, begin).await?;
+        let batches = match first {
             Some((first, rest)) => {
                 stream::iter([Ok(first)]).chain(try_unfold(rest, next_batch)).boxed()
             }
             None => stream::empty().boxed(),
-        })
+        };
+        Ok(Export { batches, retained_from })
     }
 }
 

@@ -15,6 +15,7 @@ mod send;
 pub use alerts::{AlertPage, AlertQuery, Start};
 pub use clock::Clock;
 pub use connect::{Client, ClientError, ConnectArgs};
+pub use export::Export;
 pub use groups::GroupFold;
 pub use reqwest::{Method, RequestBuilder, Response, StatusCode};
 pub use send::{Event, Line, Receipt, Rows, SendOptions, SendTally, Sender, Transport};

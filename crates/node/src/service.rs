@@ -22,7 +22,6 @@ use crate::control::inputs::{AddInputs, ReadInputs};
 use crate::control::ledgers::{AppendEntries, ReadLedger};
 use crate::control::records::{ChangeRecords, ReadRecords};
 use crate::control::stamps::AskStamp;
-use crate::history::logs::SetHome;
 use crate::history::takeover::{Waivers, take_over};
 use crate::read::paths::ReadPaths;
 use crate::read::tracks::Purpose;
@@ -152,6 +151,10 @@ impl Service for Node {
     ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
         self.reads.require_undisputed(until_ms)?;
         Ok(read::export::stream(self.reads.clone(), from_ms..until_ms, None, Kind::Fixes).await?)
+    }
+
+    fn retained_from_ms(&self) -> Option<Millis> {
+        *self.base.meters.retained_from_ms.lock()
     }
 
     async fn export_vehicle(
@@ -350,11 +353,7 @@ impl Service for Node {
 
     async fn order_once(&self, order: Order, key: &[u8]) -> Result<()> {
         match order {
-            Order::TrustDisk => {
-                tracing::warn!("trusting this disk on the operator's order");
-                self.base.host.trust_disk();
-                Ok(())
-            }
+            Order::TrustDisk => Ok(lost_logs::trust_own_disk(&self.cluster)?),
             Order::Erase { vehicle } => {
                 let (vehicle, began_ms) = (Vehicle::from(vehicle), self.now_ms());
                 crate::shard::erasure::erase(&self.shards, vehicle.clone()).await?;
@@ -363,7 +362,7 @@ impl Service for Node {
                 }
                 Ok(())
             }
-            Order::TrustStore => Ok(self.base.ask(CONTROL, &SetHome(None)).await?),
+            Order::TrustStore => Ok(crate::history::home::trust(&self.histories).await?),
             Order::Init => Ok(init::order(&self.cluster).await?),
             Order::StartEmpty { logs } => Ok(lost_logs::start_empty(&self.cluster, &logs).await?),
             Order::TakeOver { without_lease, without_journal, accept_loss } => Ok(take_over(

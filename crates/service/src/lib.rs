@@ -204,6 +204,8 @@ pub enum Order {
 
 /// The header in which `/v1/status` and `/v1/admin` give [`Service::timeline`].
 pub const TIMELINE_HEADER: &str = "convoy-timeline";
+/// On an export into whose window retention has cut: the instant from which on it has every fix.
+pub const RETAINED_FROM_HEADER: &str = "convoy-retained-from";
 
 /// Makes an order's entry in the log.
 pub type Describe<'a> = &'a (dyn Fn(&ClusterStatus) -> Append + Sync);
@@ -342,6 +344,12 @@ pub trait Service: Send + Sync + 'static {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch>>>;
+
+    /// Retention has deleted fixes that were received before this, as far as the exports that this
+    /// node has begun have shown.
+    fn retained_from_ms(&self) -> Option<Millis> {
+        None
+    }
 
     /// [`Self::export`] for one vehicle, which reads little besides its fixes.
     async fn export_vehicle(

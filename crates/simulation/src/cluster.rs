@@ -412,9 +412,12 @@ impl Cluster {
 
     /// Whether every copy is in place and current, and the alerts are on time.
     pub fn is_whole(status: &ClusterStatus) -> bool {
-        // Every drill without a store has this warning.
-        let is_usual = |it: &String| it.contains("this restore has no object store");
-        status.problems.iter().all(is_usual) && status.lag_slices <= 1
+        status.problems.iter().all(|it| Self::is_usual_warning(it)) && status.lag_slices <= 1
+    }
+
+    /// Every drill without a store has this one.
+    pub fn is_usual_warning(problem: &str) -> bool {
+        problem.contains("this restore has no object store")
     }
 
     /// Whether every replica set has three current copies, and no others.

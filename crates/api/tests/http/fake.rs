@@ -37,6 +37,7 @@ pub struct Script {
     /// Every saved fix has a late repeat, and expires once an export has been opened.
     pub is_repeated_and_expiring: bool,
     pub expired: ReceivedBatch,
+    pub retained_from_ms: Option<Millis>,
     pub export_breaks: bool,
     pub export_hangs: bool,
     pub feed_hangs: bool,
@@ -381,6 +382,10 @@ impl Service for Fake {
         let repeats = Some(script.expired.clone()).filter(|it| !it.fixes.is_empty());
         script.move_retention_on();
         Ok(futures::stream::iter(repeats.map(Ok)).boxed())
+    }
+
+    fn retained_from_ms(&self) -> Option<Millis> {
+        self.script.lock().retained_from_ms
     }
 
     async fn export_vehicle(

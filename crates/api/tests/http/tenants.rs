@@ -725,3 +725,15 @@ async fn a_new_tenant_gets_the_vehicles_that_have_its_prefix_only_if_it_is_to_ad
     assert!(text(export).await.contains("truck"));
     assert_eq!(status(plainly("bee")).await, 200);
 }
+
+#[tokio::test]
+async fn a_tenants_export_says_if_retention_has_cut_into_its_window() {
+    let (node, [.., admin]) = with_tokens().await;
+    let bee = tenant(&node, &admin, "bee").await;
+    node.fake.script.lock().retained_from_ms = Some(NOW_MS);
+    for (from_ms, is_cut) in [(NOW_MS - 1, true), (NOW_MS, false)] {
+        let export = node.get(&format!("/v1/export?from={from_ms}")).bearer_auth(&bee);
+        let answer = export.send().await.unwrap();
+        assert_eq!(answer.headers().contains_key("convoy-retained-from"), is_cut);
+    }
+}

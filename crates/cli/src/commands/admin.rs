@@ -270,7 +270,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             (format!("shards split or merge until there are {goal}"), Order::Shards { count })
         }
         Action::TrustClock => ("the cluster follows its clocks".into(), Order::TrustClock),
-        Action::TrustStore => ("uploads go to the nodes' history_store".into(), Order::TrustStore),
+        Action::TrustStore => ("uploads go to this node's history_store".into(), Order::TrustStore),
         Action::Retain { period, only } => retain(period, only),
         Action::Erase { vehicle } => return erase(&args.connect.connect()?, vehicle).await,
         Action::TakeOver { without_lease, without_journal, accept_loss } => {
@@ -289,7 +289,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 /// The order is given even if no fix is found, since it also binds backups and late arrivals.
 async fn erase(client: &Client, vehicle: String) -> anyhow::Result<()> {
     let look = async {
-        let mut batches = client.export_of(Some(&vehicle), true, 0, TIME_END_MS).await?;
+        let mut batches = client.export_of(Some(&vehicle), true, 0, TIME_END_MS).await?.batches;
         while let Some(batch) = batches.try_next().await? {
             if !batch.fixes.is_empty() {
                 return Ok(true);

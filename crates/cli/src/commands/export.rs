@@ -8,9 +8,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use convoy_client::{Client, ConnectArgs};
+use convoy_client::{Client, ConnectArgs, Export};
 use convoy_core::Millis;
-use convoy_core::time::{TIME_END_MS, rfc3339};
+use convoy_core::time::TIME_END_MS;
 use convoy_formats::write::{Columns, Format, Writer};
 use futures::TryStreamExt;
 use tokio::time::{sleep, timeout};
@@ -122,24 +122,22 @@ async fn export(client: &Client, window: Range<Millis>, path: &Path, args: &Args
     let count = Cell::new(0);
     let download = async {
         let vehicle = args.vehicle.as_deref();
-        let mut batches = client.export_of(vehicle, args.late, window.start, window.end).await?;
+        let Export { mut batches, retained_from } =
+            client.export_of(vehicle, args.late, window.start, window.end).await?;
         let mut writer = Writer::create(path, args.format, Columns::ALL)?;
         while let Some(batch) = batches.try_next().await.context(BrokeOff)? {
             writer.write(&batch)?;
             count.set(count.get() + batch.fixes.len());
         }
         writer.finish()?;
-        anyhow::Ok(())
+        anyhow::Ok(retained_from)
     };
-    tokio::select! {
+    let retained_from = tokio::select! {
         done = download => done?,
         never = report_progress(client, &count) => match never {},
-    }
+    };
     eprintln!("exported {} fixes", count.get());
-    // The export is done, and must not fail or wait for want of a coordinator.
-    let status = client.clone().with_patience(Duration::ZERO).status().await;
-    if let Some(status) = status.ok().filter(|status| !status.retains(window.start)) {
-        let kept = rfc3339(status.charter.settings.start_of(status.fixes_retained_from));
+    if let Some(kept) = retained_from {
         eprintln!("retention has deleted fixes that were received before {kept}");
     }
     Ok(())

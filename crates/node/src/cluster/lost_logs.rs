@@ -139,6 +139,17 @@ impl Call for TrustDisk {
     }
 }
 
+/// The order for one node. An empty one has nothing to go on from, so the order was meant for another.
+pub fn trust_own_disk(node: &ClusterNode) -> Result<()> {
+    if node.host.stored_groups().is_empty() {
+        let why = "no disk was trusted: this node has no log. Give the order to the node that has kept its disk";
+        return Err(rejected(why.to_owned()));
+    }
+    tracing::warn!("trusting this disk on the operator's order");
+    node.host.trust_disk();
+    Ok(())
+}
+
 /// Passes that order to every member. It needs no coordinator. Machines that have just started are busy, and
 /// often taken for dead, so one that gives no answer is tried for a while longer.
 /// It fails if nobody obeys, and is then passed on no further.

@@ -23,9 +23,9 @@ impl Call for SetHome {
 
     async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<()> {
         let control = node.leading()?;
-        if control.machine.state.lock().home == self.0 {
+        if control.machine.state.lock().home.as_ref() == Some(&self.0) {
             return Ok(());
         }
-        control.propose(&Command::Home(self.0), &[]).await
+        control.propose(&Command::Home(Some(self.0)), &[]).await
     }
 }

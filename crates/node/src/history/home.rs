@@ -6,6 +6,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use convoy_service::ServiceError;
 use futures::TryStreamExt;
 use object_store::path::Path;
 
@@ -34,11 +35,24 @@ pub(super) async fn require_home(node: &HistoryNode, store: &RemoteStore) -> Res
             home.url, store.url
         )));
     }
-    let mut timelines = recorded.map(|it| it.timelines).unwrap_or_default();
-    timelines.insert(node.view()?.cluster);
-    node.ask(CONTROL, &SetHome(Some(Home { url: store.url.clone(), timelines }))).await?;
+    record(node, store, recorded).await?;
     node.is_at_home.store(true, Relaxed);
     Ok(())
+}
+
+/// Makes this node's store the cluster's, on the operator's word.
+pub async fn trust(node: &HistoryNode) -> Result<()> {
+    let Some(store) = &node.env.remote else {
+        let why = format!("{} has no history_store set", node.config.address);
+        return Err(ServiceError::Rejected(why).into());
+    };
+    record(node, store, node.ask(CONTROL, &AskHome).await?).await
+}
+
+async fn record(node: &HistoryNode, store: &RemoteStore, former: Option<Home>) -> Result<()> {
+    let mut timelines = former.map(|it| it.timelines).unwrap_or_default();
+    timelines.insert(node.view()?.cluster);
+    node.ask(CONTROL, &SetHome(Home { url: store.url.clone(), timelines })).await
 }
 
 /// Leases and journals are written to any store, and show nothing.

@@ -101,6 +101,5 @@ pub struct Home {
 #[derive(Serialize, Deserialize)]
 pub struct AskHome;
 
-/// After `None`, the next node to upload names the store.
 #[derive(Serialize, Deserialize)]
-pub struct SetHome(pub Option<Home>);
+pub struct SetHome(pub Home);

@@ -12,7 +12,7 @@ mod bucket;
 pub mod compaction;
 pub mod folder;
 pub mod former;
-mod home;
+pub mod home;
 mod inherit;
 pub mod journal;
 pub mod keeper;

@@ -166,3 +166,16 @@ fn a_node_that_has_slept_knows_the_time() {
     });
     assert!(behind_ms[0] < 10_000, "it is {behind_ms:?} ms behind");
 }
+
+/// Its lease on the tokens goes by the same clocks.
+#[test]
+#[should_panic(expected = "N457")]
+fn open_n457_a_vm_that_has_been_paused_knows_the_time() {
+    let behind_ms = run_all(0..1, async |seed| {
+        let cluster = settled(seed).await;
+        let (passed_ms, node) = (pass_unnoticed(&cluster, 0..2), cluster.node(2).unwrap());
+        node.learn_time().await.unwrap();
+        cluster.now_ms() + passed_ms - node.now_ms()
+    });
+    assert!(behind_ms[0] < 10_000, "N457: it is {behind_ms:?} ms behind");
+}

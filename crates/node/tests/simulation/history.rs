@@ -18,9 +18,14 @@ fn is_history(path: &str) -> bool {
         .any(|kind| path.contains(kind))
 }
 
-/// How many files of history a server has, and their bytes.
-fn history(cluster: &Cluster, server: usize) -> (usize, usize) {
-    let files = cluster.servers[server].disk.files().into_iter().filter(|it| is_history(&it.0));
+/// How many files of history a server that has just started has, and their bytes. Merged ones that it
+/// keeps for a moment, in case an export holds them, do not count. It takes 36 s.
+async fn history(cluster: &Cluster, server: usize) -> (usize, usize) {
+    let at_start = cluster.servers[server].disk.files();
+    sleep(seconds(36.0)).await;
+    let later = cluster.servers[server].disk.files();
+    let is_merged = |path: &String| path.starts_with("data/history/") && !later.contains_key(path);
+    let files = at_start.into_iter().filter(|it| is_history(&it.0) && !is_merged(&it.0));
     files.fold((0, 0), |(count, sum), (_, bytes)| (count + 1, sum + bytes))
 }
 
@@ -82,9 +87,9 @@ fn a_restart_reads_no_more_of_a_long_history_than_its_list_of_files() {
         tokio::spawn(report_for_ever(cluster.clone()));
         // The control log is cut every 36 s, so both restarts find it about as long.
         sleep(seconds(3.0 * 36.0)).await;
-        let (young, (few, little)) = (restart(&cluster).await, history(&cluster, 0));
-        sleep(seconds(21.0 * 36.0)).await;
-        let (old, (many, much)) = (restart(&cluster).await, history(&cluster, 0));
+        let (young, (few, little)) = (restart(&cluster).await, history(&cluster, 0).await);
+        sleep(seconds(20.0 * 36.0)).await;
+        let (old, (many, much)) = (restart(&cluster).await, history(&cluster, 0).await);
         println!("with {few} files: {young:?}; with {many}: {old:?}");
         assert!(much > 3 * little && many < 3 * few, "{little} bytes, then {much}");
         assert!((SHARDS..=4 * SHARDS).contains(&old.history_files), "{old:?}");

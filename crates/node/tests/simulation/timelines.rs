@@ -365,8 +365,10 @@ fn a_node_in_two_majorities_lets_only_one_begin_a_restore() {
             cluster.start(server).await;
         }
         sleep(seconds(5.0)).await;
-        for node in cluster.nodes() {
-            node.order(Order::TrustDisk).await.unwrap();
+        for &server in &servers {
+            let is_empty = seed % 2 == 0 && server == servers[2];
+            let outcome = cluster.node(server).unwrap().order(Order::TrustDisk).await;
+            assert_eq!(outcome.is_err(), is_empty);
         }
         sleep(seconds(5.0)).await;
         cluster.net.heal();

@@ -327,6 +327,18 @@ fn uploads_go_on_to_a_store_that_is_the_same_or_has_the_objects_or_is_trusted() 
 }
 
 #[test]
+fn a_store_that_is_trusted_once_more_stays_guarded_against_a_typo() {
+    run_all(0..1, async |_| {
+        let (cluster, _clients, _) = found(1, 3).await;
+        sleep(seconds(150.0)).await;
+        cluster.node(0).unwrap().order(Order::TrustStore).await.unwrap();
+        restart_all_with(&cluster, Some(super::wrong_remote())).await;
+        let refuses = |it: &String| it.contains("nothing is uploaded");
+        cluster.until("it refuses", |status| status.problems.iter().any(refuses)).await;
+    });
+}
+
+#[test]
 fn a_node_that_lacks_its_clusters_store_says_so() {
     run_all(0..1, async |_| {
         let (cluster, _clients, _) = found(1, 3).await;

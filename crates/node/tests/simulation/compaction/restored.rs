@@ -164,6 +164,11 @@ async fn erased(cluster: &Cluster) -> ClusterStatus {
     cluster.within(seconds(400.0), "it is erased", is_done).await
 }
 
+fn unusual(mut problems: Vec<String>) -> Vec<String> {
+    problems.retain(|it| !Cluster::is_usual_warning(it));
+    problems
+}
+
 async fn until_it_says(cluster: &Cluster, words: &str) -> ClusterStatus {
     let says = |status: &ClusterStatus| status.problems.iter().any(|it| it.contains(words));
     cluster.within(seconds(200.0), words, says).await
@@ -205,7 +210,7 @@ fn an_erasure_that_has_been_answered_outlasts_a_restore_on_the_same_machines() {
         if seed == 1 {
             order(cluster, TAKE_OVER).await.unwrap();
         }
-        assert_eq!(erased(cluster).await.problems, [""; 0]);
+        assert_eq!(unusual(erased(cluster).await.problems), [""; 0]);
         sleep(seconds(40.0)).await;
         assert_eq!(files_with(b"brief", cluster, &story.store).await, [""; 0]);
         assert_eq!(export(cluster).await.unwrap(), story.others());
@@ -1095,11 +1100,11 @@ fn a_token_that_a_drill_has_revoked_stays_revoked_in_the_next_restore_on_its_mac
     run_all(0..2, async |seed| {
         let story = story_of_a_revocation(seed).await;
         story.restore_in_place().await;
-        assert_eq!(story.original.heal().await.warnings, [""; 0]);
+        assert_eq!(unusual(story.original.heal().await.warnings), [""; 0]);
         revoke(&*story.original.node(0).unwrap(), 2).await;
         story.restore_in_place().await;
         assert!(tokens(&*story.original.node(0).unwrap()).await.is_empty());
-        assert_eq!(story.original.heal().await.warnings, [""; 0]);
+        assert_eq!(unusual(story.original.heal().await.warnings), [""; 0]);
     });
 }
 
@@ -1123,6 +1128,8 @@ async fn leave_a_last_copy(story: Story) -> Story {
         cluster.start(server).await;
     }
     sleep(seconds(5.0)).await;
+    let at_an_empty_node = cluster.node(1).unwrap().order(Order::TrustDisk).await;
+    assert!(matches!(at_an_empty_node, Err(ServiceError::Rejected(_))));
     order(cluster, Order::TrustDisk).await.unwrap();
     cluster.until("there are three copies", Cluster::is_redundant).await;
     story

@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use convoy_core::time::TIME_END_MS;
 use convoy_core::{Fix, FixBatch, Point};
-use convoy_node::HistoryLimits;
+use convoy_net::Handler;
+use convoy_node::{HistoryLimits, Node};
 use convoy_service::{ClusterStatus, Order, Service, ServiceError};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
-use super::{Row, export, found, rows, sum};
-use crate::cluster::Cluster;
-use crate::losses::{back_up, restart_from};
+use super::{Row, found, rows};
+use crate::cluster::{Cluster, SHARDS};
 use crate::runner::run_all;
 use crate::seconds;
 
@@ -95,29 +97,56 @@ fn an_export_outlasts_an_erasure_that_empties_its_files() {
     });
 }
 
+const SAVE_CUT_TAG: u8 = 7;
+
+/// Puts off the call that has a node save its cut.
+struct SlowToSave(Arc<Node>);
+
+#[async_trait]
+impl Handler for SlowToSave {
+    async fn handle(&self, head: Bytes, body: Bytes) -> Bytes {
+        if head[0] == SAVE_CUT_TAG {
+            sleep(seconds(25.0)).await;
+        }
+        self.0.handle(head, body).await
+    }
+
+    fn hear(&self, head: Bytes, body: Bytes) {
+        self.0.hear(head, body);
+    }
+}
+
 #[test]
-fn a_backup_has_the_files_that_an_erasure_or_retention_deletes_while_it_is_taken() {
+fn a_backup_has_the_files_that_an_erasure_or_retention_deletes_after_its_cut() {
     run_all(0..2, async |seed| {
         let cluster = found_with_one_truck(seed).await;
-        let files = |status: &ClusterStatus| sum(status, |it| it.files);
+        let (node, slow) = (cluster.node(0).unwrap(), &cluster.servers[1]);
+        cluster.net.serve(&slow.address, Arc::new(SlowToSave(cluster.node(1).unwrap())));
+        let log = 1 + convoy_detect::shard_of(b"truck", SHARDS);
+        let files = |status: &ClusterStatus| status.replicas[log].history.files;
+        let is_erasure = seed == 0;
+        if !is_erasure {
+            // From then on, a file expires every few seconds.
+            node.order(Order::RetainFixes { seconds: 1_500 }).await.unwrap();
+            sleep(seconds(60.0)).await;
+        }
         let before = files(&cluster.heal().await);
-        cluster.servers.iter().for_each(|it| it.disk.set_delay(seconds(0.02)..=seconds(0.06)));
-        let order = match seed {
-            0 => Order::Erase { vehicle: "truck".into() },
-            _ => Order::RetainFixes { seconds: 1_500 },
+        let is_of_fixes = |path: &String| path.starts_with(&format!("data/history/{log}/fixes-"));
+        let listed = Vec::from_iter(slow.disk.files().into_keys().filter(is_of_fixes));
+        let strike_off = async {
+            sleep(seconds(3.0)).await;
+            if is_erasure {
+                node.order(Order::Erase { vehicle: "truck".into() }).await.unwrap();
+            }
+            cluster.within(seconds(20.0), "files are struck off", |it| files(it) < before).await;
         };
-        cluster.node(0).unwrap().order(order).await.unwrap();
-        cluster.until("files are struck off", |status| files(status) < before).await;
-        let mut backups = Vec::new();
-        for number in 0..12 {
-            backups.push(back_up(&cluster, &format!("b{number}")).await);
-        }
-        for images in &backups {
-            restart_from(&cluster, images).await;
-            sleep(seconds(20.0)).await;
-            let status = cluster.until("it is back", Cluster::is_redundant).await;
-            assert!(status.lost_files().is_empty(), "{:?}", status.lost_files());
-            export(&cluster).await.unwrap();
-        }
+        tokio::join!(node.order(Order::Backup { name: "then".into() }), strike_off).0.unwrap();
+        let on_disk = slow.disk.files();
+        let lacking =
+            listed.iter().find(|path| !on_disk.contains_key(&format!("backups/then/{path}")));
+        assert_eq!(lacking, None);
+
+        sleep(seconds(100.0)).await;
+        assert!(!slow.disk.files().contains_key(&listed[0]));
     });
 }
