@@ -31,6 +31,12 @@ pub enum Kind {
     Repeats,
 }
 
+impl Kind {
+    pub fn is_late(self) -> bool {
+        matches!(self, Self::Late | Self::Repeats)
+    }
+}
+
 /// No catalog is edited so often.
 const VERSIONS_A_LIFE: u64 = 1 << 32;
 

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::catalog::cover;
 use crate::late::drop_repeats;
-use crate::{Damage, Entry, Erasure, Index, Kind, Segment, Span};
+use crate::{Damage, Entry, Erasure, Index, Kind, LATE_AGE_MS_MAX, Segment, Span};
 
 /// What to leave out.
 #[derive(Clone, Debug)]
@@ -23,6 +23,22 @@ impl Filter {
     pub fn floor_ms(&self, vehicle: &[u8]) -> Millis {
         let its = self.erasures.iter().filter(|erasure| erasure.is_of(vehicle));
         its.map(|erasure| erasure.before_ms).fold(self.keep_from_ms, Millis::max)
+    }
+
+    /// Which of a vehicle's fixes stay in a file of this kind, given when each was received.
+    ///
+    /// A shard refuses a late fix from before an erasure, unless it has yet to learn of that erasure.
+    /// Those that it has kept meanwhile are left out too, but for alarms without a place or a sound date.
+    pub fn keeps(&self, vehicle: &[u8], kind: Kind) -> impl Fn(&Fix, Millis) -> bool + use<> {
+        let its = self.erasures.iter().filter(|erasure| erasure.is_of(vehicle));
+        let erased_ms = its.map(|erasure| erasure.before_ms).fold(Millis::MIN, Millis::max);
+        let floor_ms = erased_ms.max(self.keep_from_ms);
+        move |fix, received_ms| {
+            let was_sent_again = kind.is_late()
+                && !fix.is_unplaced()
+                && (received_ms - LATE_AGE_MS_MAX..erased_ms).contains(&fix.time_ms);
+            received_ms >= floor_ms && !was_sent_again
+        }
     }
 }
 
@@ -72,12 +88,12 @@ impl Output {
         self.unwritten.extend_from_slice(piece);
     }
 
-    fn add_rows(&mut self, vehicle: &[u8], rows: &[(Fix, Millis)], floor_ms: Millis) {
+    fn add_rows<'a>(&mut self, vehicle: &[u8], rows: impl Iterator<Item = &'a (Fix, Millis)>) {
         if vehicle != self.vehicle {
             self.end_track();
             vehicle.clone_into(&mut self.vehicle);
         }
-        self.rows.extend(rows.iter().filter(|(_, received_ms)| *received_ms >= floor_ms));
+        self.rows.extend(rows);
         // So many end a block, and the track goes on in the next.
         if self.rows.len() >= BLOCK_ROWS {
             self.end_track();
@@ -178,7 +194,8 @@ impl Rewriter {
             number = next;
             let input = &mut self.inputs[number];
             let (vehicle, rows) = input.tracks.get(input.taken).expect("it has a vehicle");
-            self.output.add_rows(vehicle, rows, self.filter.floor_ms(vehicle));
+            let keeps = self.filter.keeps(vehicle, self.kind);
+            self.output.add_rows(vehicle, rows.iter().filter(|row| keeps(&row.0, row.1)));
             input.taken += 1;
             if input.wanted().is_some() {
                 return;

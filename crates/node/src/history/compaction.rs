@@ -142,6 +142,7 @@ impl Compactor<'_> {
         }
         let _editing = self.history.editing.lock().await;
         let (catalog, policy) = (self.history.catalog(), self.policy(&charter).await);
+        self.note_learnt();
         let mut outcome = Ok(false);
         for duty in [Duty::ListUpload, Duty::Tidy, Duty::Adopt, Duty::Erase] {
             let edit = match duty {
@@ -161,6 +162,13 @@ impl Compactor<'_> {
             }
         }
         outcome
+    }
+
+    fn note_learnt(&self) {
+        let (now_ms, state) = (self.node.readers_ms(), &mut *self.history.state.lock());
+        if state.catalog.erasures.iter().any(|it| it.named().is_none()) {
+            state.learnt_ms.get_or_insert(now_ms);
+        }
     }
 
     /// An upload waits while some holder answers that it cannot find it, as when a store is being
@@ -215,7 +223,7 @@ impl Compactor<'_> {
         if !self.has_erased_all(catalog).await {
             return Ok(None);
         }
-        if catalog.segments.iter().all(|segment| self.is_clean(catalog, segment)) {
+        if catalog.segments.iter().all(|segment| self.is_clean(segment)) {
             return Ok(Some(Edit::Erased));
         }
         self.history.state.lock().erased_but_for_lost = catalog.erasures.len();
@@ -306,7 +314,7 @@ impl Compactor<'_> {
         let mut series = segments.chunk_by(|a, b| a.kind == b.kind);
         let is_enough = series.any(|it| it.len() >= self.node.env.history_limits.adopt_files)
             || bytes_of(&segments) >= ADOPT_BYTES
-            || segments.iter().any(|segment| catalog.is_erasing(segment.span_ms.0));
+            || segments.iter().any(|segment| self.history.state.lock().is_erasing(segment));
         is_enough.then_some(segments)
     }
 
@@ -424,8 +432,8 @@ impl Compactor<'_> {
         Ok(Some(segment))
     }
 
-    fn is_clean(&self, catalog: &Catalog, segment: &Segment) -> bool {
-        !catalog.is_erasing(segment.span_ms.0) || self.clean.1.contains(&segment.checksum)
+    fn is_clean(&self, segment: &Segment) -> bool {
+        !self.history.state.lock().is_erasing(segment) || self.clean.1.contains(&segment.checksum)
     }
 
     /// The place of a segment that still has erased fixes, and is not lost. For a drill's own
@@ -443,7 +451,7 @@ impl Compactor<'_> {
         let filter = Filter { keep_from_ms: Millis::MIN, erasures: catalog.erasures.clone() };
         let mut unreadable = Ok(None);
         for (place, segment) in catalog.segments.iter().enumerate() {
-            if self.is_clean(catalog, segment) || self.history.state.lock().is_lost(segment) {
+            if self.is_clean(segment) || self.history.state.lock().is_lost(segment) {
                 continue;
             }
             let is_inherited = copies_all && catalog.is_inherited(segment);
@@ -466,12 +474,12 @@ impl Compactor<'_> {
         let reader = Reader::open(self.node, self.history.group, segment.clone(), PATIENCE).await?;
         for run in runs(&reader.index.blocks(&(Millis::MIN..Millis::MAX), vehicles)) {
             for block in reader.read(run).await? {
-                let filter = filter.clone();
+                let (filter, kind) = (filter.clone(), segment.kind);
                 let look = move || {
                     decode_block(&block).map(|tracks| {
                         tracks.iter().any(|(id, rows)| {
-                            let floor_ms = filter.floor_ms(id);
-                            rows.iter().any(|row| row.1 < floor_ms)
+                            let keeps = filter.keeps(id, kind);
+                            rows.iter().any(|row| !keeps(&row.0, row.1))
                         })
                     })
                 };
@@ -489,10 +497,15 @@ impl Compactor<'_> {
             return false;
         }
         let recent_from_ms = self.history.log.recent_from_ms().await;
+        let recent_late = self.history.log.late_span_from(Millis::MIN).await;
         let state = self.history.state.lock();
+        let adopted_late =
+            state.adopted[0].iter().filter(|it| self.history.log.kind(it.0).is_late());
+        let mut late = adopted_late.map(|it| *it.1).chain(recent_late.map(|span| span.0));
         let mut of_log = state.adopted[0].values().copied().chain(recent_from_ms);
         !of_log.any(|from_ms| catalog.is_erasing(from_ms))
             && !state.retired.iter().any(|(segment, _)| state.holds_up_erasure(segment))
+            && !late.any(|from_ms| Some(from_ms) <= state.learnt_ms)
             && !state.has_strays
             && (self.node.env.remote.is_none() || state.is_swept() && state.journaled >= catalog.erased.len())
             // Otherwise this node may have swept the wrong bucket.

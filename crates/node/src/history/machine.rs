@@ -73,6 +73,9 @@ impl WithHistory {
                 (state.retired, state.erased_but_for_lost) = (retired, 0);
                 state.listens_until = None;
             }
+            if matches!(edit, Edit::Erase(_) | Edit::Erased) {
+                state.learnt_ms = None;
+            }
             let retired = Arc::make_mut(&mut state.catalog).apply(edit).into_iter();
             if is_order || retired.as_slice().iter().any(|segment| state.calls_for_sweep(segment)) {
                 state.struck = state.catalog.version;
@@ -80,7 +83,7 @@ impl WithHistory {
             state.catalog.erased_before_ms.inspect(|&it| history.log.note_erased(it));
             let until = Instant::now() + GRACE;
             // An export holds retention back with a lease, so what has expired can go at once.
-            let may_be_read = |it: &Segment| is_replaced || state.catalog.is_erasing(it.span_ms.0);
+            let may_be_read = |it: &Segment| is_replaced || state.is_erasing(it);
             let retired = Vec::from_iter(retired.filter(may_be_read));
             state.retired.extend(retired.into_iter().map(|segment| (segment, until)));
             state.adopted[0].extend(adopted.iter().cloned().zip(starts_ms));
@@ -140,7 +143,7 @@ impl Machine for WithHistory {
         catalog.erased_before_ms.inspect(|&it| self.history.log.note_erased(it));
         let state = &mut *self.history.state.lock();
         (state.catalog, state.adopted, state.checked) = (catalog.into(), Default::default(), None);
-        (state.swept, state.erased_but_for_lost) = (None, 0);
+        (state.swept, state.erased_but_for_lost, state.learnt_ms) = (None, 0, None);
         self.history.changed.notify_one();
         Ok(())
     }

@@ -174,6 +174,9 @@ struct State {
     /// How many of the erasures this leader has carried out in all but lost files. They stay in the
     /// catalog, since such a file may be put back.
     erased_but_for_lost: usize,
+    /// If a pending erasure was found in a journal: when this leader first saw it. Erased fixes may have
+    /// been sent again until then, and kept as late ones.
+    learnt_ms: Option<Millis>,
     /// How many of the catalog's recorded erasures are known to be in the store's journal.
     journaled: usize,
     /// The latest term in which this leader has asked for the orders that it missed.
@@ -260,10 +263,17 @@ impl State {
         struck.remote.is_some() || self.holds_up_erasure(struck)
     }
 
+    /// Whether a segment may have fixes that a pending erasure covers.
+    fn is_erasing(&self, segment: &Segment) -> bool {
+        let from_ms = segment.span_ms.0;
+        self.catalog.is_erasing(from_ms)
+            || (segment.kind.is_late() && Some(from_ms) <= self.learnt_ms)
+    }
+
     /// One that has only moved to the store is still listed, and is dealt with there.
     fn holds_up_erasure(&self, struck: &Segment) -> bool {
         let is_it = |it: &Segment| (it.checksum, it.born) == (struck.checksum, struck.born);
-        self.catalog.is_erasing(struck.span_ms.0) && !self.catalog.segments.iter().any(is_it)
+        self.is_erasing(struck) && !self.catalog.segments.iter().any(is_it)
     }
 }
 

@@ -165,8 +165,9 @@ impl Query {
             if !self.wants(vehicle) {
                 continue;
             }
-            let window = filter.floor_ms(vehicle)..self.window.end;
-            for (fix, received_ms) in rows.iter().filter(|row| window.contains(&row.1)) {
+            let keeps = filter.keeps(vehicle, self.kind);
+            let is_wanted = |row: &&(_, Millis)| row.1 < self.window.end && keeps(&row.0, row.1);
+            for (fix, received_ms) in rows.iter().filter(is_wanted) {
                 batch.push(vehicle, fix, *received_ms).map_err(unavailable)?;
             }
         }

@@ -119,7 +119,7 @@ async fn contacts(node: &ReadNode, search: &Arc<Search>, kept: Tracks) -> Contac
 
 fn sift(
     search: &Search,
-    filter: &Filter,
+    (filter, kind): (&Filter, Kind),
     ahead_ms_max: Millis,
     blocks: &[Bytes],
 ) -> Result<Tracks> {
@@ -129,7 +129,8 @@ fn sift(
             if search.is_centre(id) {
                 continue;
             }
-            let near = rows.iter().filter(|it| search.keeps(&it.0) && it.1 >= filter.floor_ms(id));
+            let is_stored = filter.keeps(id, kind);
+            let near = rows.iter().filter(|it| search.keeps(&it.0) && is_stored(&it.0, it.1));
             let near = near.filter(|it| !it.0.is_misdated(it.1, ahead_ms_max));
             let mut near = near.map(|it| it.0).peekable();
             if near.peek().is_some() {
@@ -158,13 +159,13 @@ impl Sieve<'_> {
         source: Source,
     ) -> Result<()> {
         let Source::History(segment) = source else {
-            return self.take(node, filter, query.blocks(node, source).await?).await;
+            return self.take(node, filter, query.kind, query.blocks(node, source).await?).await;
         };
         // A merged file is large, so it is read a run at a time.
         let reader =
             Reader::open(&node.histories, node.log_of(query.shard)?, segment, PATIENCE).await?;
         for run in runs(&reader.index.blocks(&query.window, query.vehicles.as_deref())) {
-            self.take(node, filter, reader.read(run).await?).await?;
+            self.take(node, filter, query.kind, reader.read(run).await?).await?;
         }
         Ok(())
     }
@@ -173,6 +174,7 @@ impl Sieve<'_> {
         &mut self,
         node: &ReadNode,
         filter: &Arc<Filter>,
+        kind: Kind,
         blocks: Vec<Bytes>,
     ) -> Result<()> {
         let ahead_ms_max = node.known_charter()?.settings.ahead_ms_max;
@@ -182,7 +184,7 @@ impl Sieve<'_> {
             for (id, fixes) in node
                 .env
                 .background
-                .run(move || sift(&search, &filter, ahead_ms_max, &blocks))
+                .run(move || sift(&search, (&filter, kind), ahead_ms_max, &blocks))
                 .await?
             {
                 if self.only.as_ref().is_some_and(|it| !it.contains(&id)) {
@@ -246,7 +248,7 @@ impl Call for SearchNearby {
                 .into_iter()
                 .map(|it| unfiled.slice(it.1))
                 .collect();
-            sieve.take(node, &filter, blocks).await?;
+            sieve.take(node, &filter, kind, blocks).await?;
             fixes[usize::from(kind == Kind::Late)] = std::mem::take(&mut sieve.kept);
         }
         if sieve.only.is_some() {

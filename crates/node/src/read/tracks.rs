@@ -68,6 +68,7 @@ struct Found {
 impl Found {
     fn add<'a>(&mut self, rows: impl Iterator<Item = (&'a [u8], Fix, Millis)>) {
         let filter = Filter { keep_from_ms: Millis::MIN, erasures: self.erasures.clone() };
+        let kind = if self.origin == Origin::Late { Kind::Late } else { Kind::Fixes };
         for (vehicle, sent, received_ms) in rows {
             let Some(track) = self.tracks.get_mut(&*String::from_utf8_lossy(vehicle)) else {
                 continue;
@@ -85,7 +86,8 @@ impl Found {
                     continue;
                 }
             }
-            if self.window.contains(&fix.time_ms) && received_ms >= filter.floor_ms(vehicle) {
+            if self.window.contains(&fix.time_ms) && filter.keeps(vehicle, kind)(&sent, received_ms)
+            {
                 track.push((self.origin, fix));
             }
         }

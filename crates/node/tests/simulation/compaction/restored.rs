@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use convoy_core::evidence::Ask;
+use convoy_core::time::TIME_END_MS;
 use convoy_core::{Fix, FixBatch, Point, Verdict};
 use convoy_history::{Erasure, JournalEntry, Statement};
 use convoy_node::RemoteStore;
@@ -16,7 +17,7 @@ use object_store::throttle::ThrottledStore;
 use object_store::{ObjectMeta, ObjectStore};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{EAGER, Row, Store, export, files_with, found, remote, sum};
+use super::{EAGER, Row, Store, export, files_with, found, remote, rows, sum};
 use crate::cluster::{Cluster, SHARDS};
 use crate::losses::{back_up, back_up_first, restart_from};
 use crate::recall::{issue, revoke, tokens};
@@ -1276,14 +1277,34 @@ fn a_last_copy_that_finds_no_statement_deletes_no_later_form_of_an_object_that_i
 }
 
 #[test]
-#[should_panic(expected = "N254")]
-fn open_n254_an_erased_fix_that_is_sent_again_while_a_last_copy_waits_is_not_kept() {
-    let verdicts = run_all(0..1, async |_| {
+fn an_erased_fix_that_is_sent_again_while_a_last_copy_waits_goes_and_a_later_one_stays() {
+    run_all(0..2, async |seed| {
         let story = story_of_a_last_copy().await;
+        let (cluster, mut backlog) = (&story.original, story.brief.clone());
+        let later = Fix::new(cluster.now_ms(), Point::from_degrees(51.0, 8.0));
+        // No stored fix strikes this one out as its repeat.
+        let erased = Fix::new(story.brief.iter().next().unwrap().1.time_ms + 1_000, later.point);
+        [erased, later].iter().for_each(|fix| backlog.push(b"brief", fix).unwrap());
         sleep(seconds(60.0)).await;
-        story.original.node(1).unwrap().ingest("", story.brief.clone()).await.verdicts
+        let node = cluster.node(1).unwrap();
+        assert_eq!(node.ingest("", backlog).await.verdicts, [Verdict::Kept; 3]);
+        // They are in the log's memory, or else in files of history.
+        sleep(seconds(200.0 * seed as f64)).await;
+
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(0.0));
+        first_export(cluster).await;
+        let late_times = async || {
+            let export = node.export_late_with_repeats(Some("brief".into()), 0, TIME_END_MS);
+            Vec::from_iter(rows(export.await.unwrap()).await.unwrap().iter().map(|row| row.1))
+        };
+        assert_eq!(late_times().await, [later.time_ms]);
+        let read =
+            node.whole_tracks(vec!["brief".into()], erased.time_ms - 1_000, later.time_ms + 1);
+        assert_eq!(read.await.unwrap().tracks[0].1, [later]);
+        // No reader leaves anything out once the files have been rewritten.
+        self::erased(cluster).await;
+        assert_eq!(late_times().await, [later.time_ms]);
     });
-    assert_ne!(verdicts[0], [Verdict::Kept], "N254");
 }
 
 #[test]
