@@ -1,6 +1,6 @@
 # N128: a restore undoes an erasure that was ordered after the backup's holders were removed
 
-State: partly fixed. The rest is impossible.
+State: fixed, as far as the input allows.
 
 **Found by** an independent tester (a model), with the script `restore-on-retired-machines-undoes-erasure.py`.
 
@@ -20,4 +20,7 @@ State: partly fixed. The rest is impossible.
 **An erasure that was under way (L7)** could be missing from the store. The order now writes it there before it answers, unless that takes over 2 s: `an_erasure_is_in_the_store_by_its_answer`.
 
 **What no fix can reach.** Take machines that died after the backup, and no store. Their disks are the same whether their successors took an erasure or the cluster ended with them.
-A restore on them can neither repeat it, nor warn, unless every restore warns: `open_n128_…`.
+A restore on them cannot repeat it, and at first said nothing, since it would have to warn every time.
+
+It now does. Every restore without a store warns until `take-over`, and `trust-disk` says the same in its answer. Waiting was weighed, but there is nothing to wait for.
+The warning does not fail `status --wait`. `a_restore_without_a_store_warns_of_orders_that_its_machines_may_have_missed` was the expected failure.
