@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use convoy_core::{Fix, Point};
+use convoy_core::{Fix, Millis, Point};
 use convoy_formats::body::BodyFormat;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -58,12 +58,18 @@ const REQUESTS_MAX: usize = 4_000;
 pub struct Flood {
     recorder: Arc<Recorder>,
     vehicles: u64,
+    /// How old the rows are, but for those of one vehicle in a hundred.
+    age_ms: Millis,
     rows_made: Arc<AtomicU64>,
 }
 
 impl Flood {
     pub fn new(lab: &Lab, vehicles: u64) -> Self {
-        Self { recorder: lab.recorder.clone(), vehicles, rows_made: Arc::default() }
+        Self { recorder: lab.recorder.clone(), vehicles, age_ms: 0, rows_made: Arc::default() }
+    }
+
+    pub fn aged(self, age_ms: Millis) -> Self {
+        Self { age_ms, ..self }
     }
 
     /// Sends a batch once, and returns how many rows were saved.
@@ -73,7 +79,8 @@ impl Flood {
         let row = |number: u64| {
             let vehicle = (number % self.vehicles) as i32;
             let (lat_e7, lon_e7) = (100_000_000 + vehicle / 300 * 50_000, vehicle % 300 * 50_000);
-            Row::new(format!("flood-{vehicle}"), Fix::new(now_ms, Point { lat_e7, lon_e7 }))
+            let time_ms = if vehicle % 100 == 0 { now_ms } else { now_ms - self.age_ms };
+            Row::new(format!("flood-{vehicle}"), Fix::new(time_ms, Point { lat_e7, lon_e7 }))
         };
         let rows = (first..first + BATCH_ROWS).map(row).collect();
         self.recorder.offer(rows, BodyFormat::Csv).await as u64

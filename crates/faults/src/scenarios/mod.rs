@@ -1,6 +1,7 @@
 //! The scenarios. A seed fixes the traffic's world and the choice and timing of faults, but the
 //! processes are real, so no two runs interleave alike.
 
+mod backlog;
 mod burst;
 mod disks;
 mod full_load;
@@ -119,6 +120,7 @@ pub fn all() -> Vec<Scenario> {
         }),
         scenario("dead-for-good", Shape { nodes: 4, ..PLAIN }, |lab| members::dead(lab).boxed()),
         scenario("routes-long-slices", routes::LONG_SLICES, |lab| routes::seeded(lab, 1).boxed()),
+        scenario("late-backlog", backlog::SHAPE, |lab| backlog::with_a_kill(lab).boxed()),
         scenario("medley", EVERY_FAULT, |lab| strikes::medley(lab).boxed()),
         scenario("flipped-bits", PLAIN, |lab| disks::flipped_bits(lab).boxed()),
         scenario("empty-disk", UNTIMED, |lab| disks::forgetful(lab, false).boxed()),
