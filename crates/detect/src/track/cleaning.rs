@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use convoy_core::{Fix, Settings};
 
+use super::chart::Chart;
 use super::{excess_m, is_leg, is_plainly_smooth, is_possible, off_line_m, steps};
 
 /// The most fixes in an excursion.
@@ -19,56 +20,79 @@ pub fn clean(settings: &Settings, view: &[Fix]) -> Vec<Fix> {
 /// The same in place. Nearly all of a rough track is smooth, so only its rough steps cost much.
 pub(crate) fn drop_wild(settings: &Settings, fixes: &mut Vec<Fix>) {
     // Inner ones go first, or a sound fix between one and the view's end would pass for another.
-    for at_an_end in [false, true] {
-        let rough = rough_steps(settings, fixes);
-        if rough.is_empty() {
+    for drop_excursions in [drop_inner_excursions, drop_outer_excursions] {
+        let is_rough = rough_steps(settings, fixes);
+        if !is_rough.contains(&true) {
             return;
         }
-        drop_excursions(settings, fixes, &rough, at_an_end);
+        drop_excursions(settings, fixes, &is_rough);
     }
     drop_lone_fixes(settings, fixes);
 }
 
-/// In order, the fixes to which the step is impossible, or has an excess at either end.
-fn rough_steps(settings: &Settings, view: &[Fix]) -> Vec<usize> {
-    let mut rough = Vec::new();
+/// For each fix, whether the step to it is impossible, or has an excess at either end.
+fn rough_steps(settings: &Settings, view: &[Fix]) -> Vec<bool> {
+    let mut is_rough = vec![false; view.len()];
     if let [a, b, ..] = view {
-        rough.extend((!is_possible(settings, a, b)).then_some(1));
+        is_rough[1] = !is_possible(settings, a, b);
     }
     for (middle, three @ [a, b, c]) in (1..).zip(view.array_windows()) {
         if is_plainly_smooth(settings, steps(a, b, c)) {
             continue;
         }
-        if excess_between_legs_m(settings, three) > 0.0 {
-            rough.extend([middle, middle + 1]);
-        } else if !is_possible(settings, b, c) {
-            rough.push(middle + 1);
+        if !is_possible(settings, b, c) {
+            is_rough[middle + 1] = true;
+        } else if excess_between_legs_m(settings, three) > 0.0 {
+            is_rough[middle..=middle + 1].fill(true);
         }
     }
-    rough.dedup();
-    rough
+    is_rough
 }
 
 /// An excursion starts or ends with a rough step. Shorter ones go first, or the sound fixes between two
 /// would pass for a third.
-fn drop_excursions(settings: &Settings, fixes: &mut Vec<Fix>, rough: &[usize], at_an_end: bool) {
-    let (mut is_wild, mut starts) = (vec![false; fixes.len() + 1], Vec::new());
-    let is_rough = |to: usize| rough.binary_search(&to).is_ok();
+fn drop_inner_excursions(settings: &Settings, fixes: &mut Vec<Fix>, is_rough: &[bool]) {
+    let first = is_rough.iter().position(|it| *it).unwrap_or(0);
+    let last = is_rough.iter().rposition(|it| *it).unwrap_or(0);
+    // A chart pays only where much of the view is rough.
+    let is_scattered = is_rough.iter().filter(|it| **it).count() > EXCURSION_FIXES_MAX;
+    let chart = is_scattered.then(|| Chart::new(fixes)).flatten();
+    let (mut is_wild, mut is_suspect) = (vec![false; fixes.len()], vec![true; fixes.len()]);
     for len in 1..=EXCURSION_FIXES_MAX.min(fixes.len() / 2) {
-        starts.clear();
-        starts.extend(rough.iter().filter_map(|end| end.checked_sub(len)));
-        starts.extend(rough.iter().filter(|start| **start + len <= fixes.len()));
-        starts.sort_unstable();
-        starts.dedup();
-        for (start, end) in starts.iter().map(|&start| (start, start + len)) {
-            if at_an_end == (start == 0 || end == fixes.len())
-                && !is_wild[start.saturating_sub(1)..=end].contains(&true)
-                && is_excursion(settings, fixes, start..end, is_rough(start) && is_rough(end))
+        let starts = first.saturating_sub(len).max(1)..(last + 1).min(fixes.len() - len);
+        if let Some(chart) = &chart {
+            chart.mark_suspects(settings, starts.clone(), len, &mut is_suspect);
+        }
+        for start in starts.filter(|&start| is_suspect[start]) {
+            let end = start + len;
+            if (is_rough[start] || is_rough[end])
+                && !is_wild[start - 1..=end].contains(&true)
+                && is_excursion(settings, fixes, start..end, is_rough[start] && is_rough[end])
             {
                 is_wild[start..end].fill(true);
             }
         }
     }
+    drop_marked(fixes, is_wild);
+}
+
+/// The same for those with which the view starts or ends.
+fn drop_outer_excursions(settings: &Settings, fixes: &mut Vec<Fix>, is_rough: &[bool]) {
+    let (count, mut is_wild) = (fixes.len(), vec![false; fixes.len() + 1]);
+    for len in 1..=EXCURSION_FIXES_MAX.min(count / 2) {
+        for (start, is_rough) in [(0, is_rough[len]), (count - len, is_rough[count - len])] {
+            if is_rough
+                && !is_wild[start.saturating_sub(1)..=start + len].contains(&true)
+                && is_excursion(settings, fixes, start..start + len, false)
+            {
+                is_wild[start..start + len].fill(true);
+            }
+        }
+    }
+    drop_marked(fixes, is_wild);
+}
+
+fn drop_marked(fixes: &mut Vec<Fix>, is_wild: Vec<bool>) {
     let mut is_wild = is_wild.into_iter();
     fixes.retain(|_| is_wild.next() == Some(false));
 }
@@ -121,11 +145,12 @@ fn is_excursion(
 
 /// This also works where wild fixes come too often for the track around one to be smooth.
 fn drop_lone_fixes(settings: &Settings, fixes: &mut Vec<Fix>) {
-    let view = std::mem::take(fixes);
-    let impossible_in = |at: usize| at > 0 && !is_possible(settings, &view[at - 1], &view[at]);
-    let is_spike = |at: usize| impossible_in(at) && (at + 1 == view.len() || impossible_in(at + 1));
-    fixes.reserve(view.len());
-    fixes.extend((0..view.len()).filter(|&at| !is_spike(at)).map(|at| view[at]));
+    let is_impossible = |[a, b]: &[Fix; 2]| !is_possible(settings, a, b);
+    // The step from the last fix counts as impossible, and that to the first does not.
+    let is_out = Vec::from_iter(fixes.array_windows().map(is_impossible).chain([true]));
+    let mut is_spike =
+        [false].into_iter().chain(is_out.array_windows().map(|[to, from]| to & from));
+    fixes.retain(|_| is_spike.next() == Some(false));
 
     // Each fix's excess, with a further 0 at either end. Those up to 0 are all alike here.
     let mut excesses_m = vec![0.0; fixes.len() + 2];
@@ -141,4 +166,102 @@ fn drop_lone_fixes(settings: &Settings, fixes: &mut Vec<Fix>) {
 /// The middle fix's excess, or 0 unless it is between two legs.
 fn excess_between_legs_m(settings: &Settings, [a, b, c]: &[Fix; 3]) -> f64 {
     if is_leg(settings, a, b) && is_leg(settings, b, c) { excess_m(settings, a, b, c) } else { 0.0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::Point;
+    use rand::prelude::*;
+
+    use super::*;
+
+    /// Tries every stretch, as the definition has it.
+    fn clean_plainly(settings: &Settings, mut fixes: Vec<Fix>) -> Vec<Fix> {
+        for at_an_end in [false, true] {
+            let (count, mut is_wild) = (fixes.len(), vec![false; fixes.len() + 1]);
+            let has_excess = |at: usize| {
+                let three = at.checked_sub(1).and_then(|from| fixes[from..].first_chunk());
+                three.is_some_and(|it| excess_between_legs_m(settings, it) > 0.0)
+            };
+            let is_rough = |to: usize| {
+                (1..count).contains(&to)
+                    && (!is_possible(settings, &fixes[to - 1], &fixes[to])
+                        || has_excess(to - 1)
+                        || has_excess(to))
+            };
+            for len in 1..=EXCURSION_FIXES_MAX.min(count / 2) {
+                for (start, end) in (0..=count - len).map(|start| (start, start + len)) {
+                    if (is_rough(start) || is_rough(end))
+                        && at_an_end == (start == 0 || end == count)
+                        && !is_wild[start.saturating_sub(1)..=end].contains(&true)
+                        && is_excursion(
+                            settings,
+                            &fixes,
+                            start..end,
+                            is_rough(start) && is_rough(end),
+                        )
+                    {
+                        is_wild[start..end].fill(true);
+                    }
+                }
+            }
+            drop_marked(&mut fixes, is_wild);
+        }
+        drop_lone_fixes(settings, &mut fixes);
+        fixes
+    }
+
+    /// A drive whose fixes scatter, and now and then lie elsewhere for a while.
+    fn rough_track(rng: &mut StdRng, count: usize, scatter_m: f64) -> Vec<Fix> {
+        let [lat, lon] =
+            [[0.0, 52.0, -84.0], [0.0, 8.0, 179.999]].map(|it| *it.choose(rng).unwrap());
+        let (origin, mut time_ms, mut away_m) = (Point::from_degrees(lat, lon), 0, [0.0; 2]);
+        let velocity = [(); 2].map(|()| rng.random_range(-20.0..20.0));
+        let span_ms_max = *[1_000, 8_000, 40_000].choose(rng).unwrap();
+        let fix = |_| {
+            time_ms += rng.random_range(span_ms_max / 4..=span_ms_max);
+            if rng.random_bool(if away_m == [0.0; 2] { 0.05 } else { 0.3 }) {
+                let far_m = if away_m == [0.0; 2] { 30_000_f64.powf(rng.random()) } else { 0.0 };
+                away_m = [(); 2].map(|()| far_m * rng.random_range(-1.0..1.0));
+            }
+            let way_m = [0, 1].map(|axis| {
+                let noise_m = scatter_m * rng.random_range(-1.0..1.0);
+                velocity[axis] * time_ms as f64 / 1e3 + away_m[axis] + noise_m
+            });
+            Fix::new(time_ms, origin.moved_m(way_m))
+        };
+        (0..count).map(fix).collect()
+    }
+
+    /// The reference cleans with the same shortcuts, so no comparison with that would show a fault in them.
+    #[test]
+    fn the_shortcuts_drop_what_trying_every_stretch_does() {
+        let (settings, mut rng, mut dropped) = (Settings::default(), StdRng::seed_from_u64(0), 0);
+        for round in 0..20_000 {
+            let view = rough_track(&mut rng, round % 50, [3.0, 60.0, 150.0, 400.0][round / 50 % 4]);
+            let cleaned = clean(&settings, &view);
+            dropped += view.len() - cleaned.len();
+            assert_eq!(cleaned, clean_plainly(&settings, view.clone()), "{view:?}");
+        }
+        assert!(dropped > 20_000, "{dropped}");
+    }
+
+    #[test]
+    fn few_stretches_of_a_scattered_track_need_a_close_look() {
+        let (settings, mut rng) = (Settings::default(), StdRng::seed_from_u64(0));
+        for scatter_m in [60.0, 150.0, 400.0, 5_000.0] {
+            let fix = |second: i64| {
+                let noise_m = [(); 2].map(|()| scatter_m * rng.random_range(-1.0..1.0));
+                Fix::new(1_000 * second, Point::from_degrees(52.0, 8.0).moved_m(noise_m))
+            };
+            let chart = Chart::new(&Vec::from_iter((0..1_000).map(fix))).unwrap();
+            let count = |len| {
+                let mut is_suspect = [false; 1_000];
+                chart.mark_suspects(&settings, 1..1_000 - len, len, &mut is_suspect);
+                is_suspect.iter().filter(|it| **it).count()
+            };
+            let suspects: usize = (1..=EXCURSION_FIXES_MAX).map(count).sum();
+            assert!(suspects < 1_000, "{suspects} of 10,000 at a scatter of {scatter_m} m");
+        }
+    }
 }

@@ -4,6 +4,7 @@
 //! test, that the reference shares. [`segment`] is the whole rule. A shard skips [`clean`] for the
 //! tracks that it knows to be smooth, and then runs the same arithmetic on its packed fixes.
 
+mod chart;
 mod cleaning;
 mod outlook;
 mod picks;
