@@ -160,8 +160,15 @@ fn the_folder_of_every_release_opens_whole() {
             eventually("the clock is trusted", || trust.output().unwrap().status.success());
         }
         node.settle();
-        for (name, found) in node.contents() {
+        for (name, mut found) in node.contents() {
             let path = release.join(name);
+            // The upgrade forgets the preview's cuts, so the queue's second piece starts and ends as a group.
+            if path.ends_with("0.7.0-preview/alerts.jsonl") {
+                let (piece, rest): (Vec<_>, Vec<_>) =
+                    found.split_inclusive('\n').partition(|line| line.contains("-q16\","));
+                assert_eq!(piece.len(), 2, "{found}");
+                found = rest.concat();
+            }
             // Convoy b ends after the upgrade, and releases up to 0.3.0 knew no silent groups.
             let is_b = |line: &str| line.contains("-b0\",");
             let today = |line: &str| {
