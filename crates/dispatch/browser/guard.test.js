@@ -128,6 +128,7 @@ test("each theft raises its alert once, across a failover", async () => {
     "exit-taken",
     "frozen-frozen",
     "leap-leaps",
+    "stop-jammed",
     "stop-stands",
     "tail-tailed",
   ];
