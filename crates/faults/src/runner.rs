@@ -2,7 +2,6 @@
 //!
 //! It deals out the cores that it may use, so `taskset` limits how many play at once.
 
-use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
@@ -45,7 +44,7 @@ pub struct Args {
 
 /// Decides when each scenario starts, and on which cores.
 struct Queue {
-    waiting: VecDeque<Scenario>,
+    waiting: Vec<Scenario>,
     free: Vec<usize>,
     all_cores: usize,
 }
@@ -58,14 +57,16 @@ struct Turn {
 
 impl Queue {
     fn new(waiting: Vec<Scenario>, cores: Vec<usize>) -> Self {
-        Self { waiting: waiting.into(), all_cores: cores.len(), free: cores }
+        Self { waiting, all_cores: cores.len(), free: cores }
     }
 
-    /// None passes one that waits for its cores, or that would starve.
+    /// The first for which enough cores are free. So none idles while a large one waits.
     fn start_next(&mut self) -> Option<Turn> {
-        let wanted = self.waiting.front()?.cores().min(self.all_cores);
-        let cores = self.free.split_off(self.free.len().checked_sub(wanted)?);
-        Some(Turn { scenario: self.waiting.pop_front()?, cores })
+        let wanted = |it: &Scenario| it.cores().min(self.all_cores);
+        let next = self.waiting.iter().position(|it| wanted(it) <= self.free.len())?;
+        let scenario = self.waiting.remove(next);
+        let cores = self.free.split_off(self.free.len() - wanted(&scenario));
+        Some(Turn { scenario, cores })
     }
 
     fn end(&mut self, turn: Turn) {
@@ -178,7 +179,7 @@ async fn report(
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use std::collections::{BTreeSet, VecDeque};
 
     use super::*;
 
