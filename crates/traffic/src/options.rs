@@ -18,7 +18,7 @@ pub enum Preset {
     /// 2,000 vehicles in one city, for 10 minutes
     #[default]
     Town,
-    /// 2,000,000 vehicles with IDs of 15 to 17 bytes, the hot spot and the jam, for 260 s
+    /// 2,000,000 vehicles with IDs of 15 to 17 bytes, the busy hot spot and the jam, for 260 s
     Peak,
     /// Like peak, with 16,000,000 vehicles spread very unevenly over 4,000 by 3,000 km
     Continent,
@@ -81,6 +81,9 @@ pub struct TrafficOptions {
     /// The side of the hot spot; 0 puts every fix on one point [default: 1000]
     #[arg(long)]
     pub hot_spot_side_m: Option<f64>,
+    /// Whether vehicles arrive in the hot spot and switch off, and four in five of its parked ones fall silent for 90 s in every 300 [default: true for peak]
+    #[arg(long, value_name = "BOOL")]
+    pub hot_spot_busy: Option<bool>,
     /// Vehicles in the stop-and-go jam [default: 5000 in a fleet of 500,000 or more, else 0]
     #[arg(long, value_name = "VEHICLES")]
     pub jam: Option<u32>,
@@ -136,6 +139,7 @@ pub(crate) struct Recipe {
     pub uneven: bool,
     pub hot_spot: u32,
     pub hot_spot_side_m: f64,
+    pub hot_spot_is_busy: bool,
     pub jam: u32,
     pub convoys: u32,
     pub anomaly_share: f64,
@@ -193,6 +197,7 @@ impl TrafficOptions {
             uneven: continent,
             hot_spot: self.hot_spot.unwrap_or(large * 40_000),
             hot_spot_side_m: self.hot_spot_side_m.unwrap_or(1_000.0),
+            hot_spot_is_busy: self.hot_spot_busy.unwrap_or(self.preset == Preset::Peak),
             jam: self.jam.unwrap_or(large * 5_000),
             convoys: self.convoys.unwrap_or(convoys),
             anomaly_share: self.anomaly_share.unwrap_or(if routes { 0.05 } else { 0.005 }),

@@ -173,6 +173,21 @@ fn the_hot_spot_is_one_crowd_and_the_jam_splits_and_rejoins() {
 }
 
 #[test]
+fn a_busy_hot_spot_loses_a_few_all_the_time_and_most_in_an_outage() {
+    let hot_spot = TrafficOptions { hot_spot: Some(2_000), convoys: Some(0), ..options(2_000) };
+    let reports = reports(&TrafficOptions { hot_spot_busy: Some(true), ..hot_spot }, span(400));
+    let heard = |from_s: Millis| {
+        let own = reports
+            .iter()
+            .filter(|it| (from_s..from_s + 60).contains(&((it.time_ms - START_MS) / 1_000)));
+        BTreeSet::from_iter(own.map(|it| it.vehicle))
+    };
+    let [first, second, out, after] = [0, 120, 210, 320].map(heard);
+    assert!(first.difference(&second).count() > 20 && second.difference(&first).count() > 20);
+    assert!(second.len() > 1_850 && out.len() < 550 && after.len() > 1_850);
+}
+
+#[test]
 fn the_planted_trips_are_the_ones_driven() {
     let options = TrafficOptions { preset: Preset::Routes, ..TrafficOptions::default() };
     let (span_ms, mut kinds, mut stuck_fixes) = (span(36_000), Vec::new(), 0);

@@ -87,6 +87,17 @@ fn town() -> TrafficOptions {
     }
 }
 
+/// A port with a truck every 30 m, which a carrier's outage cuts into hundreds of pieces.
+fn busy_port() -> TrafficOptions {
+    TrafficOptions {
+        vehicles: Some(21_000),
+        hot_spot: Some(20_000),
+        hot_spot_side_m: Some(4_200.0),
+        hot_spot_busy: Some(true),
+        ..TrafficOptions::default()
+    }
+}
+
 fn scenario(
     name: impl Into<String>,
     shape: Shape,
@@ -104,6 +115,9 @@ pub fn all() -> Vec<Scenario> {
         scenario("overload", burst::UNEVEN, |lab| burst::bursts(lab, burst::LASTING).boxed()),
         scenario("swamped", swamped::SHAPE, |lab| swamped::faults(lab).boxed()),
         scenario("routes", routes::DEFAULT_SLICES, |lab| routes::seeded(lab, 4).boxed()),
+        scenario("busy-port", Shape { traffic: busy_port, ..EVERY_FAULT }, |lab| {
+            strikes::medley(lab).boxed()
+        }),
         scenario("twenty-nodes", many_nodes::SHAPE, |lab| many_nodes::around_closes(lab).boxed()),
         scenario("twelve-nodes", Shape { nodes: 12, ..EVERY_FAULT }, |lab| {
             strikes::medley(lab).boxed()
