@@ -111,6 +111,12 @@ impl Segment {
         self.ends[0].distance_m2(self.ends[1]) >= MOVING_M * MOVING_M
     }
 
+    /// Whether its end is at least so far from its mean.
+    #[inline]
+    pub fn is_ahead_of_its_mean(&self, by_m: f64) -> bool {
+        self.ends[1].distance_m2(self.mean) >= by_m * by_m
+    }
+
     /// Bounds on [`Self::is_moving`] from whole numbers alone: whether it surely holds, and whether
     /// it may. They agree for most segments.
     #[inline]

@@ -9,6 +9,7 @@ pub enum Edition {
     /// Cluster versions up to 3. Their own rules are gone, so this is the same as [`Self::Fourth`].
     Third,
     Fourth,
-    #[default]
     Fifth,
+    #[default]
+    Sixth,
 }

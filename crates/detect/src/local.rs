@@ -319,7 +319,7 @@ impl Local {
         if let Some((labels, segments)) = again {
             (&self.lanes, &mut drafts, segments, labels).into_par_iter().for_each(
                 |(lane, draft, segments, labels)| {
-                    lane.shard.rejudge(draft, &crate::Motions::of(&segments), &labels)
+                    lane.shard.rejudge(draft, &lane.shard.motions(&segments), &labels)
                 },
             );
         }

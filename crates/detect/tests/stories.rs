@@ -179,3 +179,25 @@ fn a_group_is_suspect_if_most_members_jumped_there() {
         assert_eq!(told.last().unwrap()["suspect"] == true, is_suspect, "{jumpers} jumped");
     }
 }
+
+#[test]
+fn a_convoy_is_moving_and_parked_trucks_are_not_however_short_the_slices() {
+    for (slice_ms, speed_mps, kind) in [
+        (2_000, 8.0, "convoy"),
+        (2_000, 0.0, "stationary"),
+        (5_000, 2.5, "convoy"),
+        (5_000, 1.5, "stationary"),
+        (10_000, 2.5, "convoy"),
+        (10_000, 1.5, "stationary"),
+    ] {
+        let mut csv = String::from("vehicle,time,lat,lon\n");
+        for (member, time_s) in (0..5).flat_map(|it| (0..300).step_by(2).map(move |at| (it, at))) {
+            let noise_m = f64::from((time_s * time_s + member) % 7 - 3);
+            let lon = (speed_mps * f64::from(time_s) + 30.0 * f64::from(member) + noise_m) / 111e3;
+            csv += &format!("m{member},{},1,{lon}\n", 1_780_000_000 + time_s);
+        }
+        let found = values(&groups(Settings { slice_ms, ..Settings::default() }, &csv, 2, 2));
+        let kinds = BTreeSet::from_iter(found.iter().filter_map(|group| group["kind"].as_str()));
+        assert_eq!(kinds, [kind].into(), "at {speed_mps} m/s, in slices of {slice_ms} ms");
+    }
+}

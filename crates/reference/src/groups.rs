@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::num::NonZeroU32;
 
 use convoy_core::{Kind, Segment, Settings, Slice, Vehicle};
-use convoy_detect::track::Trace;
+use convoy_detect::track::{Judgement, Trace, moving_lead_m};
 use foldhash::HashMap;
 use rayon::prelude::*;
 
@@ -50,7 +50,7 @@ impl Jumps {
 }
 
 impl Snapshot {
-    pub fn new(settings: &Settings, segments: &[Option<Segment>]) -> Self {
+    pub fn new(settings: &Settings, segments: &[Option<Segment>], judgement: Judgement) -> Self {
         let clusters = dbscan_in_bands(settings, segments, BAND_SEGMENTS);
         let mut sizes = vec![0; segments.len()];
         clusters.iter().flatten().for_each(|&cluster| sizes[cluster as usize] += 1);
@@ -58,8 +58,11 @@ impl Snapshot {
         let counts = |&cluster: &u32| sizes[cluster as usize] >= settings.group_size;
         let name = |cluster: &Option<u32>| NonZeroU32::new(cluster.filter(counts)? + 1);
         let clusters: Vec<_> = clusters.par_iter().map(name).collect();
+        let lead_m = moving_lead_m(settings, judgement);
+        let is_moving =
+            |it: Segment| it.is_moving() || lead_m.is_some_and(|m| it.is_ahead_of_its_mean(m));
         let moves = |(segment, cluster): (&Option<Segment>, &Option<_>)| {
-            cluster.is_some() && segment.is_some_and(|it| it.is_moving())
+            cluster.is_some() && segment.is_some_and(is_moving)
         };
         Self { moving: segments.par_iter().zip(&clusters).map(moves).collect(), clusters }
     }

@@ -33,7 +33,7 @@ use convoy_core::{
     Event, Fix, Kind, Millis, Roster, RouteInput, Settings, SettingsChange, Slice, SliceEvents,
     TripEvent, Vehicle, Verdict,
 };
-use convoy_detect::track::{Trace, clean};
+use convoy_detect::track::{Judgement, Trace, clean};
 use convoy_routes::local::Scorer;
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
@@ -254,9 +254,9 @@ impl Reference {
         };
         let cluster = |(slice, first, again): &Waiting| {
             let settings = &self.settings.at(&self.changes, *slice).settings;
-            let cluster = |segments: &Segments| Snapshot::new(settings, segments);
-            (*slice >= warm_up)
-                .then(|| rayon::join(|| cluster(first), || again.as_ref().map(cluster)))
+            let first = || Snapshot::new(settings, first, Judgement::First);
+            let again = || Some(Snapshot::new(settings, again.as_ref()?, Judgement::Second));
+            (*slice >= warm_up).then(|| rayon::join(first, again))
         };
         rayon::join(
             || waiting.iter().zip(earliest).map(score).collect(),

@@ -33,6 +33,9 @@ const MEAN_STEP_MS: Millis = 15_000;
 /// mean keeps clear of the fixes that are still to come.
 const MEAN_AGE_MS: Millis = 15_000;
 const MEAN_AGE_PROVISIONAL_MS: Millis = 35_000;
+/// A segment's ends show a vehicle moving from this speed on, in a slice of this length.
+const MOVING_MPS: f64 = 2.0;
+const MOVING_SLICE_MS: Millis = 10_000;
 
 /// Whether a slice is judged at its own close, or again at a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,8 +50,7 @@ pub(crate) struct Instants(pub [Millis; 7]);
 
 impl Instants {
     pub fn new(settings: &Settings, slice: Slice, judgement: Judgement) -> Self {
-        let is_provisional = judgement == Judgement::First && settings.rejudge_lag() > 0;
-        let age_ms = if is_provisional { MEAN_AGE_PROVISIONAL_MS } else { MEAN_AGE_MS };
+        let age_ms = mean_age_ms(settings, judgement);
         let (start_ms, end_ms) = (settings.start_of(slice), settings.end_of(slice));
         let [a, b, c, d, e] = [-2, -1, 0, 1, 2].map(|steps| end_ms - age_ms + steps * MEAN_STEP_MS);
         Self([start_ms, end_ms, a, b, c, d, e])
@@ -71,6 +73,19 @@ impl Instants {
         let [start_ms, end_ms, .., last_ms] = self.0;
         end_ms.max(last_ms).max(start_ms + RECKON_BASE_MS)
     }
+}
+
+/// How long before its slice's end a mean is centred.
+fn mean_age_ms(settings: &Settings, judgement: Judgement) -> Millis {
+    let is_provisional = judgement == Judgement::First && settings.rejudge_lag() > 0;
+    if is_provisional { MEAN_AGE_PROVISIONAL_MS } else { MEAN_AGE_MS }
+}
+
+/// A short slice's ends show only a fast vehicle [moving](Segment::is_moving). A slower one is moving too if
+/// it is so far [ahead of its mean](Segment::is_ahead_of_its_mean), which lies long enough ago for noise.
+pub fn moving_lead_m(settings: &Settings, judgement: Judgement) -> Option<f64> {
+    let lead_m = MOVING_MPS * mean_age_ms(settings, judgement) as f64 / 1e3;
+    (settings.slice_ms < MOVING_SLICE_MS).then_some(lead_m)
 }
 
 /// The segment of a track, if it has a position at both ends.

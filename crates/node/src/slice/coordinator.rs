@@ -402,8 +402,11 @@ impl Coordinator<'_> {
             true => self.open_episodes(next, maps.current.clone()).await,
             false => Vec::new(),
         };
-        let is_old = charter.as_ref().is_some_and(|it| it.version_at(next) < FIFTH_VERSION);
-        let edition = if is_old { Edition::Fourth } else { Edition::Fifth };
+        let edition = match charter.as_ref().map(|it| it.version_at(next)) {
+            Some(..FIFTH_VERSION) => Edition::Fourth,
+            Some(FIFTH_VERSION) => Edition::Fifth,
+            _ => Edition::Sixth,
+        };
         let advance = |shard: usize| {
             let has_ranges = !maps.current.ranges_of(shard).ranges().is_empty();
             let terms =
