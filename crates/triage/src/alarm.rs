@@ -4,7 +4,7 @@
 //! concern about a standing group or a crowd. A convoy that waits at a junction stays one alert. It
 //! *lapses* once nothing has called for an hour. One that sets off after that, or from a muted zone,
 //! is raised anew, and so is a concern that becomes a convoy, and a convoy or a concern that others
-//! have taken over.
+//! have taken over, and a convoy that is left of a crowd and at most half of what was raised.
 
 use convoy_core::{Millis, Settings, Slice, Vehicle};
 use serde::{Deserialize, Serialize};

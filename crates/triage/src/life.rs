@@ -139,11 +139,14 @@ impl Life {
                 self.strangers.extend(strangers.cloned());
                 self.strangers.truncate(STRANGERS_MAX);
             }
+            // The few that are left of a crowd are not the queue that somebody may have resolved.
+            let is_a_remnant =
+                self.kind == IncidentKind::Crowd && 2 * self.vehicles.len() <= self.as_raised.len();
             self.kind = IncidentKind::of(event);
             let (before, calls) = (self.alarm, self.kind.is_alert());
             let rested_muted = || rules.mutes_place(self.event_place, time_ms);
             if self.alarm.turn(settings, slice, calls, rested_muted)
-                || (calls && heeds_members && self.is_taken_over(settings))
+                || (calls && heeds_members && (is_a_remnant || self.is_taken_over(settings)))
             {
                 self.raise(settings, rules, before, (slice, place));
             }
