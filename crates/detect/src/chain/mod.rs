@@ -172,15 +172,17 @@ impl Reducer {
         let fellows = nominations.iter().flat_map(|it| wire::fellows(it)).collect();
         let pieces = Pieces::new(&self.settings, self.slice, fellows);
         let (mut candidates, blocks) = Sieve::new(&inputs).gather_eventful(&self.settings, scope);
-        let (mut entangled, mut request) = (Vec::new(), Vec::new());
+        let (mut entangled, mut request) = (0, Vec::new());
         for block in blocks {
             if is_given_up() {
                 return Err(Failure::GivenUp);
             }
-            let members = &mut candidates[block];
+            let members = &mut candidates[block.clone()];
             let lingers = members.iter().any(|member| member.lingers);
             if self.is_waiting && lingers {
-                entangled.extend_from_slice(members);
+                // In an outage these can be most of the fleet, so they take the place of decided blocks.
+                candidates.copy_within(block.clone(), entangled);
+                entangled += block.len();
                 continue;
             }
             if !self.is_waiting {
@@ -196,7 +198,7 @@ impl Reducer {
             }
             block::decide(members, &pieces, self)?;
         }
-        block::decide_together(&mut entangled, &pieces, self)?;
+        block::decide_together(&mut candidates[..entangled], &pieces, self)?;
         if self.is_waiting {
             forming::warn(nominations.iter().flat_map(|it| wire::prospects(it)).collect(), self);
         } else {
