@@ -90,9 +90,9 @@ fn town() -> TrafficOptions {
 /// A port with a truck every 30 m, which a carrier's outage cuts into hundreds of pieces.
 fn busy_port() -> TrafficOptions {
     TrafficOptions {
-        vehicles: Some(21_000),
-        hot_spot: Some(20_000),
-        hot_spot_side_m: Some(4_200.0),
+        vehicles: Some(41_000),
+        hot_spot: Some(40_000),
+        hot_spot_side_m: Some(6_000.0),
         hot_spot_busy: Some(true),
         ..TrafficOptions::default()
     }
