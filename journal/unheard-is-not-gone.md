@@ -1,5 +1,7 @@
 # Unheard is not gone
 
+[One share a vehicle](one-share-a-vehicle.md) has replaced this rule.
+
 **Problem.** A vehicle without a segment links nobody, and the rule did not ask why a link was missing. When a column of 130 fell silent, its trackers lost their segments over two slices.
 Each remnant had shared a cluster for 18 slices, and skipped confirmation, since its members were in a group. That gave 12 new groups and 13 alerts. A carrier that silenced half of a jam of 1,200 for four minutes gave 11.
 A study of field reports (by a model) found both. `verify` could not, since the reference had the same rule.

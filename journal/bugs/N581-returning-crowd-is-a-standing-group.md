@@ -1,6 +1,6 @@
 # N581: a standing crowd that is heard again bit by bit is first a small group
 
-State: fixed, down to a stated limit; see [unheard is not gone](../unheard-is-not-gone.md#large-pieces-and-crowds-that-fade). Release 0.6.1 has it too.
+State: open again. It was [fixed](../unheard-is-not-gone.md#large-pieces-and-crowds-that-fade), but a crowd's largest heard part is [no longer held back](../one-share-a-vehicle.md). The rate `outage-fading` in [the page of error rates](../../docs/quality.md#outages) holds it. Release 0.6.1 has it too.
 
 **Found by** an independent tester (a model).
 

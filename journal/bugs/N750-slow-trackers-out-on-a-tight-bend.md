@@ -2,6 +2,9 @@
 
 State: open. It is what is left of [N662](N662-outage-on-a-bend-makes-convoys.md): 1 of 500 random columns.
 
+**Since [one share a vehicle](../one-share-a-vehicle.md),** which replaced the rule that is described below, it is far more frequent: 16 of 40 such columns. If at most 50 are heard, their largest piece is a convoy after a minute.
+The rate `outage-bend` in [the page of error rates](../../docs/quality.md#outages) holds it, in place of the steps below.
+
 **Steps.** `CONVOY_SEEDS=2132..2133 cargo test -p convoy-reference --test outages long_bend`
 
 192 vehicles drive at 21 m/s on a bend of 521 m, with a fix every 30 s. 63% fall silent for 67 s. A small group or a warning comes about 50 s after the outage began.

@@ -2,6 +2,9 @@
 
 State: open. Found by an independent tester (a model), in [its own outages](../outages-on-winding-roads.md).
 
+**Since [one share a vehicle](../one-share-a-vehicle.md),** which replaced the rule that is described below, 33 of 120 of the script's stories give a false group, against 9 before and 68 in 0.6.1.
+A piece is let go once it is 300 m from the rest or has waited 270 s, or if under a quarter of a queue that stood is missing. Seeds 114 and 167 still show it.
+
 **Steps.** Run [the script](../../tests/known-bugs/open/N850-outages-on-winding-roads.py) with `SEEDS=114`, or 167. A queue of 70 to 180 stands, a fifth to seven tenths of its trackers stop, and it then drives off as a whole.
 
 **How it shows.** About 70 s after it sets off, its pieces start as groups, or the crowd's own ID becomes a convoy. That befell 22 of 114 such queues, also on straight roads. In 18 of them this row let a piece go.

@@ -2,6 +2,8 @@
 
 State: open. Found by an independent tester (a model), in [its own outages](../outages-on-winding-roads.md).
 
+**Since [one share a vehicle](../one-share-a-vehicle.md),** which replaced the rule that is described below, no witnesses are asked, and seed 41 is mended. Seed 24 still shows it. [N850](N850-queue-sets-off-in-an-outage.md) has the rate.
+
 **Steps.** Run [N850's script](../../tests/known-bugs/open/N850-outages-on-winding-roads.py) with one of the seeds below as `SEEDS`. A column drives through bends of 170° with radii of 100 to 400 m, and a fifth to seven tenths of its trackers stop.
 That gave a false convoy in 10 of 99 such columns. One of 99 on right-angled corners had one too (seed 71), whose cause was not found.
 

@@ -1,8 +1,9 @@
 # N965: packs that leave a silent lay-by together are reported a quarter of an hour late
 
-State: open for packs of over 50 in all, and for those that halt often. The rest is [fixed](../queues-and-yards.md#n965-packs-that-witness-against-each-other). Release 0.6.1 has no cuts, and reports them in time.
+State: fixed by [one share a vehicle](../one-share-a-vehicle.md): packs of 26 are convoys after 90 s, as when all are heard. The test is `packs_that_leave_*` in `reference/tests/outages.rs`.
+The text below is of [the first fix](../queues-and-yards.md#n965-packs-that-witness-against-each-other). Release 0.6.1 has no cuts, and reports them in time.
 
-**Steps.** Run [the script](../../tests/known-bugs/open/N965-packs-leave-a-silent-lay-by.py). Two packs stand in a row, with 30 trucks between them, whose trackers stop. The packs then drive off together, 620 m apart.
+**Steps.** Two packs stand in a row, with 30 trucks between them, whose trackers stop. The packs then drive off together, 620 m apart.
 
 | seconds from leaving to being convoys | all heard | before the fix | now |
 |---|---|---|---|
