@@ -1,5 +1,7 @@
 //! The live map, the search by ID and `nearby`, while shards move or have no leader.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use convoy_core::nearby::{Centre, Nearby};
 use convoy_core::{Fix, FixBatch, Point, Verdict};
 use convoy_detect::shard_of;
@@ -142,4 +144,27 @@ fn the_centre_of_a_search_is_refused_soon_without_a_leader_while_a_replay_waits_
         assert_eq!(tokio::join!(replay, slow_failover).0.unwrap().tracks, track);
         assert_eq!(centre().await.unwrap().tracks, track);
     });
+}
+
+/// Slices wait for the shard that has no leader, and the others hold all their fixes in memory meanwhile.
+#[test]
+#[should_panic(expected = "H7")]
+fn open_h7_shards_with_a_leader_go_on_saving_however_long_another_has_none() {
+    let [early, late] = run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 4).await;
+        sleep(seconds(30.0)).await;
+        cluster.heal().await;
+        for server in &cluster.servers {
+            // That is two thirds of what a simulated node may use.
+            server.memory_bytes.store(u64::MAX / 3 * 2, Relaxed);
+        }
+        cluster.crash(0);
+        cluster.crash(1);
+        sleep(seconds(5.0)).await;
+        let early = report(&cluster).await;
+        assert!(early > 0, "no shard has a leader");
+        sleep(seconds(80.0)).await;
+        [early, report(&cluster).await]
+    })[0];
+    assert_eq!(late, early, "H7");
 }
