@@ -127,6 +127,8 @@ impl Scrape {
         let short = sets().filter(|set| set.current.len() < set.wanted.len()).count();
         let unfilled = sets().filter(|set| set.history.complete.len() < set.wanted.len()).count();
         let history_bytes: u64 = sets().map(|set| set.history.local_bytes).sum();
+        let triage_lag_s =
+            (status.triage_lag_slices * status.charter.settings.slice_ms) as f64 / 1e3;
         let leaderless = sets().filter(|set| set.leader.is_none()).count();
         let vehicles: u64 = sets().map(|set| set.vehicles).sum();
         for (name, help, value) in [
@@ -134,6 +136,7 @@ impl Scrape {
             ("published_slice", "The latest slice published", status.published as f64),
             ("lag_slices", "Closed slices not yet published", status.lag_slices as f64),
             ("overdue_seconds", "How long the oldest of them has been closed", overdue_s),
+            ("triage_lag_seconds", "How far triage is behind the published slices", triage_lag_s),
             ("nodes_up", "Nodes that answer", up as f64),
             ("nodes_down", "Nodes that do not answer", (status.nodes.len() - up) as f64),
             ("logs_short_of_copies", "Logs with a copy down or behind", short as f64),

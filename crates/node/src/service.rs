@@ -57,7 +57,7 @@ impl Service for Node {
     fn report(&self, report: Report) {
         match report {
             Report::Webhooks(webhooks) => *self.base.meters.webhooks.lock() = webhooks,
-            Report::TriageStopped(cause) => *self.base.meters.triage_stopped.lock() = cause,
+            Report::Triage(lag) => *self.base.meters.triage.lock() = lag,
             Report::CertificateExpiry(ms) => {
                 *self.base.meters.certificate_expiry_ms.lock() = Some(ms)
             }

@@ -47,7 +47,7 @@ pub use status::{
     CellStatus, ClusterStatus, Health, HistoryStatus, LostFile, NodeStatus, ReplicaSetStatus,
     RouteStatus, SliceStatus, ZoneStatus,
 };
-pub use warnings::{FormerRetention, Report, WebhookStatus};
+pub use warnings::{FormerRetention, Report, TriageLag, WebhookStatus};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ServiceError {

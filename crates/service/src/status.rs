@@ -197,6 +197,9 @@ pub struct ClusterStatus {
     pub published: i64,
     /// Closed slices that are not yet published.
     pub lag_slices: i64,
+    /// Published slices that triage has yet to take. Webhooks and the guard's alerts wait for it.
+    #[serde(default)]
+    pub triage_lag_slices: i64,
     /// The oldest slice whose alerts are all retained.
     pub retained_from: i64,
     /// For alerts and their actions; 0 if all are kept.

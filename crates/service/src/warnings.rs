@@ -72,13 +72,19 @@ pub enum Report {
     Webhooks(Vec<WebhookStatus>),
     /// When the first of the node's certificates expires, in real time.
     CertificateExpiry(convoy_core::Millis),
-    /// Why triage has stopped, if it has.
-    TriageStopped(Option<String>),
+    Triage(TriageLag),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct TriageLag {
+    pub slices: i64,
+    /// Why it is behind, if that is a problem.
+    pub problem: Option<String>,
 }
 
 impl ClusterStatus {
     /// Fills in the `warnings`, and puts them last among the `problems`.
-    pub fn add_warnings(&mut self, triage_stopped: Option<&str>) {
+    pub fn add_warnings(&mut self, triage_problem: Option<&str>) {
         let is_drill = self.replicas.first().is_some_and(|control| control.history.is_drill);
         let behind = self.webhooks.iter().filter(|it| it.is_behind());
         let webhooks = behind.map(|WebhookStatus { name, lag_slices, is_failing, .. }| {
@@ -100,10 +106,11 @@ impl ClusterStatus {
         let waiting = self.nodes.iter().flat_map(|node| {
             node.health.warnings.iter().map(|problem| format!("{}: {problem}", node.address))
         });
-        let triage = triage_stopped.map(|why| {
+        let triage = triage_problem.map(|why| {
             format!(
-                "triage has stopped, so alerts are not ranked, and no silence or gathering is \
-                 raised: {why}"
+                "triage is {} slices behind, so webhooks, priorities, gatherings and the guard's \
+                 alerts are late: {why}",
+                self.triage_lag_slices
             )
         });
         self.warnings = webhooks.chain(certificates).chain(waiting).chain(triage).collect();

@@ -53,7 +53,7 @@ pub struct Script {
     pub route_inputs: Vec<RouteInput>,
     pub is_follower: bool,
     pub role_calls: usize,
-    pub triage_stopped: Option<String>,
+    pub triage: convoy_service::TriageLag,
     pub records: BTreeMap<String, Record>,
     records_version: u64,
     pub ledgers: BTreeMap<Ledger, Vec<LedgerEntry>>,
@@ -254,8 +254,8 @@ impl Service for Fake {
     }
 
     fn report(&self, report: Report) {
-        if let Report::TriageStopped(cause) = report {
-            self.script.lock().triage_stopped = cause;
+        if let Report::Triage(lag) = report {
+            self.script.lock().triage = lag;
         }
     }
 
@@ -548,6 +548,7 @@ impl Service for Fake {
             coordinator: "node-0".into(),
             published: *self.published.borrow(),
             lag_slices: 0,
+            triage_lag_slices: 0,
             retained_from,
             retention_s: 0,
             problems: Vec::new(),

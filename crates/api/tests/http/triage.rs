@@ -168,18 +168,20 @@ async fn a_silence_that_cannot_be_recorded_at_once_is_not_lost() {
 }
 
 #[tokio::test]
-async fn the_status_says_so_for_as_long_as_triage_has_stopped() {
+async fn the_status_says_so_for_as_long_as_triage_is_over_a_slice_behind() {
     let (node, _) = with_truck().await;
-    let is_stopped = || node.fake.script.lock().triage_stopped.is_some();
+    let lag = || node.fake.script.lock().triage.clone();
     node.step_to(8).await;
     node.fake.script.lock().refuses_appends = true;
-    for _ in 0..5 {
+    for _ in 0..2 {
         node.close(Vec::new()).await;
     }
     tokio::time::pause();
-    tokio::time::timeout(Duration::from_secs(60), until(is_stopped)).await.unwrap();
+    tokio::time::timeout(Duration::from_secs(60), until(|| lag().problem.is_some())).await.unwrap();
+    assert_eq!(lag().slices, 2);
     node.fake.script.lock().refuses_appends = false;
-    tokio::time::timeout(Duration::from_secs(60), until(|| !is_stopped())).await.unwrap();
+    let has_caught_up = || lag().problem.is_none() && lag().slices == 0;
+    tokio::time::timeout(Duration::from_secs(60), until(has_caught_up)).await.unwrap();
 }
 
 #[tokio::test]

@@ -170,7 +170,10 @@ fn summary(status: &ClusterStatus) -> String {
         format!("version    {}", version(status)),
         format!("clock      {}", rfc3339(status.now_ms / 1000 * 1000)),
         format!("published  through {}", rfc3339(settings.end_of(status.published))),
-        format!("lag        {} closed slices not yet published", status.lag_slices),
+        format!(
+            "lag        {} closed slices not yet published, {} published ones not yet triaged",
+            status.lag_slices, status.triage_lag_slices
+        ),
         format!("traffic    {vehicles} vehicles, {saved_per_s} fixes/s"),
         format!(
             "trips      {} under way, {:.0}% with enough history to be scored; the model knows {} places in {:.1} MB",

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_core::{Millis, Settings, Slice};
-use convoy_service::{ClusterStatus, Report, Result, Service};
+use convoy_service::{ClusterStatus, Report, Result, Service, TriageLag};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -41,9 +41,10 @@ use crate::Dispatch;
 const ALARM_DELAY_MS: Millis = 60_000;
 const IDLE_GAP: Duration = Duration::from_secs(1);
 const RETRY_GAP: Duration = Duration::from_millis(200);
-/// Triage has stopped if it has left this many slices, and finished none for [`STOPPED_AFTER`].
-const STOPPED_SLICES: Slice = 3;
-const STOPPED_AFTER: Duration = Duration::from_secs(20);
+/// A longer lag is a problem. After a failover several slices are published at once, which takes a moment.
+const LAG_SLICES_MAX: Slice = 1;
+const CATCHING_UP: Duration = Duration::from_millis(2_500);
+const SLOW: &str = "it is at work, or waits for the shards' answers";
 
 #[derive(Default)]
 pub struct Shared {
@@ -71,46 +72,72 @@ pub async fn rules_needed_from_ms(service: &dyn Service, status: &ClusterStatus)
     Ok(rules_needed_ms(&status.charter.settings, done + 1))
 }
 
-/// When triage began or last came further, and why it has failed since.
-type Pulse = Mutex<(Instant, Option<String>)>;
+/// How far this coordinator's triage has come.
+#[derive(Default)]
+struct Pulse {
+    /// The last slice that it has taken, once it has loaded its checkpoint.
+    done: Option<Slice>,
+    /// Why it has failed since it came that far.
+    failure: Option<String>,
+}
 
 /// Run by the coordinator.
 pub async fn run(dispatch: &Arc<Dispatch>) {
-    dispatch.service.report(Report::TriageStopped(None));
-    let pulse = Pulse::new((Instant::now(), None));
+    dispatch.service.report(Report::Triage(TriageLag::default()));
+    let pulse = Mutex::<Pulse>::default();
     let work = async {
         loop {
             let Err(error) = follow(dispatch, &pulse).await;
             tracing::debug!(%error, "triage goes back to its checkpoint");
-            pulse.lock().1 = Some(error.to_string());
+            pulse.lock().failure = Some(error.to_string());
             sleep(RETRY_GAP).await;
         }
     };
-    tokio::join!(work, report(dispatch, &pulse), routes::run(dispatch));
+    tokio::join!(work, report(&*dispatch.service, &pulse), routes::run(dispatch));
 }
 
-async fn follow(dispatch: &Arc<Dispatch>, pulse: &Pulse) -> Result<std::convert::Infallible> {
+async fn follow(
+    dispatch: &Arc<Dispatch>,
+    pulse: &Mutex<Pulse>,
+) -> Result<std::convert::Infallible> {
     // A large fleet's state takes a second to load, and has no use before the next slice is out.
     dispatch.service.until_fresh_alerts_are_out().await;
     let (mut driver, mut machine) = Driver::load(dispatch).await?;
     loop {
-        let before = dispatch.triage.done.send_replace(machine.slice());
-        if before < machine.slice() {
-            *pulse.lock() = (Instant::now(), None);
+        let done = Some(machine.slice());
+        dispatch.triage.done.send_replace(machine.slice());
+        if pulse.lock().done < done {
+            *pulse.lock() = Pulse { done, failure: None };
         }
         machine = driver.advance(machine).await?;
     }
 }
 
-/// Has the status say so while triage has stopped.
-async fn report(dispatch: &Dispatch, pulse: &Pulse) {
+async fn lag_slices(service: &dyn Service, pulse: &Mutex<Pulse>) -> Result<Slice> {
+    let published = service.published().await?;
+    let done = pulse.lock().done;
+    let done = match done {
+        Some(done) => done,
+        None => match checkpoint::span(service).await? {
+            Some(span) => *span.end(),
+            None => first_cursor(&service.status().await?, None),
+        },
+    };
+    Ok((published - done).max(0))
+}
+
+/// Keeps the status up to date.
+async fn report(service: &dyn Service, pulse: &Mutex<Pulse>) {
+    let mut kept_up = Instant::now();
     loop {
-        let (since, cause) = pulse.lock().clone();
-        let done = *dispatch.triage.done.borrow();
-        let is_behind = since.elapsed() > STOPPED_AFTER
-            && dispatch.service.published().await.is_ok_and(|it| it - done >= STOPPED_SLICES);
-        let cause = is_behind.then(|| cause.unwrap_or_else(|| "it waits for an answer".into()));
-        dispatch.service.report(Report::TriageStopped(cause));
+        if let Ok(slices) = lag_slices(service, pulse).await {
+            if slices <= LAG_SLICES_MAX {
+                kept_up = Instant::now();
+            }
+            let cause = || pulse.lock().failure.clone().unwrap_or_else(|| SLOW.into());
+            let problem = (kept_up.elapsed() > CATCHING_UP).then(cause);
+            service.report(Report::Triage(TriageLag { slices, problem }));
+        }
         sleep(IDLE_GAP).await;
     }
 }

@@ -63,7 +63,7 @@ pub struct Meters {
     pub isolation: Mutex<Option<String>>,
     pub lost_files: Mutex<Vec<LostFile>>,
     pub webhooks: Mutex<Vec<convoy_service::WebhookStatus>>,
-    pub triage_stopped: Mutex<Option<String>>,
+    pub triage: Mutex<convoy_service::TriageLag>,
     pub certificate_expiry_ms: Mutex<Option<i64>>,
 }
 

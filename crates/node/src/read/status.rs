@@ -90,12 +90,14 @@ impl Call for ReadStatus {
                 .filter(|_| lag_slices > 0)
                 .map(|why| format!("alerts are held up: {why}")),
         );
+        let triage = node.meters.triage.lock().clone();
         let mut status = ClusterStatus {
             charter: (*charter).clone(),
             now_ms,
             coordinator: node.config.address.clone(),
             published,
             lag_slices,
+            triage_lag_slices: triage.slices,
             retained_from,
             fixes_retained_from,
             fixes_retention_s,
@@ -113,7 +115,7 @@ impl Call for ReadStatus {
             webhooks: node.meters.webhooks.lock().clone(),
             slices: history.slices.iter().cloned().collect(),
         };
-        status.add_warnings(node.meters.triage_stopped.lock().as_deref());
+        status.add_warnings(triage.problem.as_deref());
         Ok(status)
     }
 }

@@ -276,6 +276,7 @@ impl Service for Memory {
             coordinator: String::new(),
             published: self.latest(),
             lag_slices: 0,
+            triage_lag_slices: 0,
             retained_from: FIRST + 1,
             retention_s: 0,
             fixes_retained_from: FIRST + 1,
