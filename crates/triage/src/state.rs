@@ -5,6 +5,7 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Deref;
+use std::sync::Arc;
 
 use convoy_core::{GroupId, Millis, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
@@ -88,6 +89,12 @@ impl<K: Clone + Ord, V: Clone + PartialEq> Table<K, V> {
     }
 }
 
+impl<K: Clone + Ord, V: Clone + PartialEq> Table<K, Arc<V>> {
+    pub fn edit_shared(&mut self, key: &K) -> Option<&mut V> {
+        self.edit(key).map(Arc::make_mut)
+    }
+}
+
 /// Looks up keys that come in order. For most keys of a map, that takes one comparison each.
 pub fn walk<'a, K: Ord, V>(map: &'a BTreeMap<K, V>) -> impl FnMut(&K) -> Option<&'a V> {
     let mut rows = map.iter().peekable();
@@ -129,7 +136,8 @@ pub struct State {
     pub watches: Table<Vehicle, Watch>,
     /// The stop that each guarded vehicle has lately come back from.
     pub lapses: Table<Vehicle, Lapse>,
-    pub guards: Table<Vehicle, Guard>,
+    /// Those that have been heard. A row is large, so a save shares it.
+    pub guards: Table<Vehicle, Arc<Guard>>,
     pub places: Table<Square, Usage>,
     pub calls: Table<Square, Calls>,
     /// Those that may be calling, by the slice in which they are looked up again.
@@ -172,11 +180,11 @@ pub struct Changes {
     /// Only cluster version 5 saved any.
     third_guards: Rows<Vehicle, ThirdGuard>,
     lapses: Rows<Vehicle, Lapse>,
-    guards: Rows<Vehicle, Guard>,
+    guards: Rows<Vehicle, Arc<Guard>>,
 }
 
-fn converted(old: Rows<Vehicle, impl Into<Guard>>) -> Rows<Vehicle, Guard> {
-    old.into_iter().map(|(vehicle, row)| (vehicle, row.map(Into::into))).collect()
+fn converted(old: Rows<Vehicle, impl Into<Guard>>) -> Rows<Vehicle, Arc<Guard>> {
+    old.into_iter().map(|(vehicle, row)| (vehicle, row.map(|it| Arc::new(it.into())))).collect()
 }
 
 impl State {

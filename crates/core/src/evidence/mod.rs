@@ -208,6 +208,22 @@ impl Ask {
             || self.sample.is_some()
     }
 
+    /// Questions about so many of its vehicles and sleepers each, whose [merged](Evidence::merge) answers are its own.
+    pub fn parts(&self, most: usize) -> impl Iterator<Item = Self> {
+        let most = if self.needs_all() { usize::MAX } else { most };
+        let count = self.vehicles.len().max(self.sleepers.len()).div_ceil(most).max(1);
+        let (mut vehicles, mut sleepers) = (self.vehicles.iter(), self.sleepers.iter());
+        (0..count).map(move |_| Self {
+            vehicles: vehicles.by_ref().take(most).cloned().collect(),
+            sleepers: sleepers.by_ref().take(most).cloned().collect(),
+            times_ms: self.times_ms.clone(),
+            places: self.places.clone(),
+            sites: self.sites.clone(),
+            leads: self.leads.clone(),
+            ..*self
+        })
+    }
+
     /// When the fixes that count were received.
     pub fn received_ms(&self, settings: &Settings) -> Range<Millis> {
         let Range { start, end } = self.times_ms;

@@ -8,7 +8,7 @@ use convoy_core::evidence::{Ask, Evidence};
 use convoy_core::{Millis, Roster, Settings, Slice, SliceEvents};
 use convoy_service::{
     Append, Charter, ClusterStatus, FOURTH_VERSION, Ledger, LedgerEntry, RecordChange, Result,
-    ServiceError,
+    Service, ServiceError,
 };
 use convoy_triage::{Entry, IncidentId, Input, Intake, Machine, Seed, Step, Turn};
 use parking_lot::Mutex;
@@ -35,6 +35,8 @@ const COMMIT_GAP: Duration = Duration::from_millis(500);
 const HEAD_START_MS: Millis = 180_000;
 /// So much of a stop is taken slice by slice, which ends its groups and its alerts of alarms.
 const STOP_TAKEN_MS: Millis = 660_000;
+/// A question's IDs are copied many times on their way to the shards. A part has room for all the watched vehicles.
+const ASKED_MAX: usize = 128 << 10;
 
 pub struct Driver {
     dispatch: Arc<Dispatch>,
@@ -315,10 +317,10 @@ impl Driver {
                 return Ok(ask.nothing());
             }
             let Evidence { rests, last_late, .. } =
-                patiently(|| self.dispatch.service.evidence(of_sleepers.clone())).await?;
+                ask_in_parts(&*self.dispatch.service, &of_sleepers).await?;
             return Ok(Evidence { rests, last_late, ..ask.nothing() });
         }
-        let evidence = patiently(|| self.dispatch.service.evidence(ask.clone())).await?;
+        let evidence = ask_in_parts(&*self.dispatch.service, ask).await?;
         if is_present {
             self.empty_through = evidence.empty_through.filter(|_| ask.with_alarms);
         }
@@ -350,6 +352,15 @@ impl Driver {
         self.checkpoint.commit(service, (machine.slice(), save), entries, changes).await?;
         Ok(machine)
     }
+}
+
+async fn ask_in_parts(service: &dyn Service, ask: &Ask) -> Result<Evidence> {
+    let mut all = None::<Evidence>;
+    for part in ask.parts(ASKED_MAX) {
+        let evidence = patiently(|| service.evidence(part.clone())).await?;
+        all = all.into_iter().chain([evidence]).reduce(Evidence::merge);
+    }
+    Ok(all.expect("a question has a part"))
 }
 
 /// Repeats a read for a few seconds, which costs less than going back to the checkpoint.

@@ -90,10 +90,10 @@ impl State {
             let others = behind.into_iter().map(|it| it.1);
             let others =
                 without_escorts(round, &vehicle, others.filter(|it| *it != vehicle).collect());
-            let mut guard = self.guards[&vehicle].clone();
+            let mut guard = Guard::clone(&self.guards[&vehicle]);
             guard.tail.take(glance, &others, guard.trace.departure);
             self.end_tails(round, &vehicle, &guard);
-            self.guards.put(vehicle.clone(), guard);
+            self.guards.put(vehicle.clone(), guard.into());
             self.inquire_into_departure(round, &vehicle, glance.0.place);
             self.judge_tail(round, vehicle, glance.0.place);
         }
@@ -123,7 +123,7 @@ impl State {
     }
 
     pub(super) fn take_ways(&mut self, round: &mut Round, vehicle: Vehicle, tracks: &Tracks) {
-        let Some(guard) = self.guards.edit(&vehicle) else { return };
+        let Some(guard) = self.guards.edit_shared(&vehicle) else { return };
         let own = tracks.get(&vehicle).map_or(&[][..], |it| it);
         guard.tail.compare(own, tracks, round.end_ms());
         if let Some(last) = own.last() {
@@ -154,7 +154,7 @@ impl State {
     ) {
         let bay = tail::parked_near(track, departure.point);
         let was_parked = bay.is_some_and(|it| self.is_known_place(round, it, follower));
-        if let Some(guard) = self.guards.edit(vehicle) {
+        if let Some(guard) = self.guards.edit_shared(vehicle) {
             guard.tail.examine(follower, departure, was_parked);
         }
         self.inquire_into_departure(round, vehicle, place);

@@ -99,7 +99,7 @@ impl State {
                 (round.slice % every == 0).then_some(Sample { one_in, part })
             }
         };
-        sample.filter(|_| !self.guards.is_empty())
+        sample.filter(|_| round.patrol.has_any)
     }
 
     pub fn take_census(&mut self, round: &Round, Census { fleet, standing }: Census) {

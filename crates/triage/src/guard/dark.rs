@@ -33,7 +33,7 @@ impl State {
         let missed =
             self.guards.iter().filter(|it| it.1.contact.deaf.is_some_and(|it| it.1 > from_ms));
         for vehicle in Vec::from_iter(missed.map(|it| it.0.clone())) {
-            let Some(contact) = self.guards.edit(&vehicle).map(|it| &mut it.contact) else {
+            let Some(contact) = self.guards.edit_shared(&vehicle).map(|it| &mut it.contact) else {
                 continue;
             };
             contact.deaf =

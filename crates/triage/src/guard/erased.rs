@@ -25,7 +25,9 @@ impl State {
             if is_silent && watched.as_ref().is_some_and(is_erased) {
                 self.watches.remove(vehicle);
             }
-            let Some(mut guard) = self.guards.get(vehicle).cloned() else { continue };
+            let Some(mut guard) = self.guards.get(vehicle).map(|it| Guard::clone(it)) else {
+                continue;
+            };
             guard.trace.departure.take_if(|it| is_erased(it));
             guard.late.take_if(|it| is_erased(it));
             if is_silent && guard.contact.last.last().is_some_and(is_erased) {
@@ -36,7 +38,7 @@ impl State {
             if is_silent && !guard.has_past {
                 guard.exits = Default::default();
             }
-            self.guards.put(vehicle.clone(), guard);
+            self.guards.put(vehicle.clone(), guard.into());
         }
         renewed
     }

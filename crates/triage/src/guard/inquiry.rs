@@ -88,7 +88,7 @@ impl State {
     }
 
     fn take_repeats(&mut self, round: &mut Round, vehicle: &Vehicle, track: &[Fix]) {
-        let Some(guard) = self.guards.edit(vehicle) else { return };
+        let Some(guard) = self.guards.edit_shared(vehicle) else { return };
         let is_frozen = last_leg::is_frozen(track);
         guard.trace.repeats.iter_mut().for_each(|it| it.1 = Some(is_frozen));
         if let Some(Broken(fix, words)) = track.last().and_then(|it| guard.trace.frozen(it)) {

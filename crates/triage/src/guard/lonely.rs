@@ -191,7 +191,7 @@ impl State {
     pub fn settle_doubts(&mut self, round: &mut Round, slow: Vec<Vec<Vehicle>>) {
         for (breach, mut others) in std::mem::take(&mut round.patrol.doubts).into_iter().zip(slow) {
             others.retain(|it| *it != breach.0);
-            let Some(Guard { site: Some(site), .. }) = self.guards.edit(&breach.0) else {
+            let Some(Guard { site: Some(site), .. }) = self.guards.edit_shared(&breach.0) else {
                 continue;
             };
             site.note_traffic(
@@ -247,7 +247,7 @@ impl State {
 
     fn settle(&mut self, round: &mut Round, breach: Breach, has_company: bool) {
         let (vehicle, rule, fix, _) = &breach;
-        let Some(Guard { site: Some(site), limited, .. }) = self.guards.edit(vehicle) else {
+        let Some(Guard { site: Some(site), limited, .. }) = self.guards.edit_shared(vehicle) else {
             return;
         };
         limited.remove(rule);

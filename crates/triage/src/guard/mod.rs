@@ -31,6 +31,7 @@ mod track;
 mod twin;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use convoy_core::evidence::{Ask, Evidence, PackedTrack};
 use convoy_core::{Fix, Millis, Vehicle};
@@ -80,6 +81,8 @@ pub struct Patrol {
     pub vehicles: BTreeSet<Vehicle>,
     /// Those that no longer are, while later fixes may yet bear out a breach from before.
     pub leaving: BTreeSet<Vehicle>,
+    /// Whether there are any of either kind.
+    has_any: bool,
     /// All that are zones of risk at some instant that bears on the slice, and perhaps more.
     risk_zones: BTreeSet<String>,
     /// Those that are forgotten with this slice.
@@ -141,10 +144,11 @@ impl State {
         all.extend(self.guards.keys().cloned());
         all.sort();
         all.dedup();
+        let mut due = Vec::new();
         for vehicle in all {
             let orders = round.orders(&vehicle);
             if orders.first_guarded_ms(&due_ms).is_some() {
-                round.patrol.vehicles.insert(vehicle);
+                due.push(vehicle);
             } else if self.guards.contains_key(&vehicle) {
                 match orders.first_guarded_ms(&ruled_ms) {
                     Some(_) => _ = round.patrol.leaving.insert(vehicle),
@@ -152,6 +156,8 @@ impl State {
                 }
             }
         }
+        // Built in one go, its nodes are full.
+        round.patrol.vehicles = due.into_iter().collect();
         round.patrol.risk_zones = round.rules.risk_zones(ruled_ms);
     }
 
@@ -179,15 +185,21 @@ impl State {
             }
         }
         vehicles.extend(round.patrol.leaving.iter().cloned());
+        round.patrol.has_any = !vehicles.is_empty();
         let (mut known, mut changed) = (walk(&self.guards), Vec::new());
         let mut tracks = walk(&evidence.tracks);
         for vehicle in vehicles {
-            let before = known(&vehicle);
+            let (before, seen) = (known(&vehicle).map(Arc::as_ref), tracks(&vehicle));
+            // Plans may name a million vehicles that never report.
+            let is_known = before.is_some() || round.patrol.open.contains_key(&vehicle);
+            if !is_known && seen.is_none() && !evidence.rests.contains_key(&vehicle) {
+                continue;
+            }
             let mut guard = before.cloned().unwrap_or_default();
-            let seen = tracks(&vehicle).map(PackedTrack::unpack).unwrap_or_default();
+            let seen = seen.map(PackedTrack::unpack).unwrap_or_default();
             self.check(round, (&seen, evidence), &vehicle, &mut guard);
             if before != Some(&guard) {
-                changed.push((vehicle, guard));
+                changed.push((vehicle, Arc::new(guard)));
             }
         }
         drop(known);

@@ -72,7 +72,7 @@ impl State {
                 break;
             }
             let named = self.followers_of(round, &vehicle);
-            let tail = &mut self.guards.edit(&vehicle).expect("it has been ranked").tail;
+            let tail = &mut self.guards.edit_shared(&vehicle).expect("it has been ranked").tail;
             count -= tail.count();
             tail.keep_only(&named);
             count += tail.count();

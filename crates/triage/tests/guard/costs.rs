@@ -61,12 +61,14 @@ fn a_fast_tracker_costs_what_one_of_a_fix_a_second_does_and_breaks_the_same_rule
         ("entry /entry", motorway(), forbidding([2_000, -900, 2_080, 900])),
         ("corridor", leaves(), planned(&[], |it| it.corridor = Some(Corridor::new(&line, 400)))),
         ("leap", Box::new(|s| Some([20.0 * s, if s < 70.3 { 0.0 } else { 9e4 }])), watched()),
+        // A second tracker has its ID, and sends each other fix.
+        ("leap", Box::new(|s| Some([20.0 * s * ((200.0 * s).round() % 2.0), 0.0])), watched()),
         ("dark /dark", off(50, 130, motorway()), crate::dark_after(60)),
     ] {
         let [(_, usual, _), (found, asked, fixes)] =
             [1_000, 5].map(|it| judge(&truck, &orders, it));
         assert_eq!(found, owed);
-        assert!(fixes <= 100 && asked <= 2 * usual, "{owed}: {fixes} fixes, {asked} for {usual}");
+        assert!(fixes <= 200 && asked <= 2 * usual, "{owed}: {fixes} fixes, {asked} for {usual}");
     }
 }
 
@@ -78,6 +80,25 @@ fn a_zone_is_asked_about_a_fix_once_and_not_at_all_far_from_its_edge() {
     assert_eq!((&*middle.0, middle.1), ("", 0));
     // Five places for each of a slice's fixes, and for those of the 8 s before it.
     assert!(fence.0.is_empty() && (1..=20 * 5 * 20).contains(&fence.1), "{fence:?}");
+}
+
+#[test]
+fn a_question_in_parts_has_the_same_answer() {
+    let ((fixes, orders), settings) = (columns(1, 20, 3, 100), Settings::default());
+    play(&fixes, Story::new(0, way(&[]), orders).rules, 100, |ask, whole| {
+        let parts = ask.parts(6).map(|it| fixes.answer(&settings, &it));
+        assert_eq!(parts.reduce(Evidence::merge).as_ref(), Some(whole));
+    });
+}
+
+#[test]
+fn guarded_vehicles_that_never_report_are_not_remembered() {
+    let [alone, beside] = [0, 1_000].map(|absent| {
+        let (fixes, mut orders) = columns(1, 1, 0, 60);
+        orders.colleagues.extend((0..absent).map(|it| format!("absent-{it}").into()));
+        play(&fixes, Story::new(0, way(&[]), orders).rules, 60, |_, _| ()).0.save(true)
+    });
+    assert!(alone == beside);
 }
 
 /// Trucks and vans that all take the same turns, in places 20 km apart. The trucks are watched.
