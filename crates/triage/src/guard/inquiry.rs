@@ -12,7 +12,7 @@ use crate::last_leg;
 use crate::machine::Round;
 use crate::state::State;
 
-/// The rest wait for a later slice.
+/// So many are asked of departures, and as many of company. The rest wait for a later slice.
 pub const INQUIRIES_MAX: usize = 16;
 /// The tracks of trackers that repeat a position are read up to this length in all, in a slice. Every ordinary stop
 /// of such a tracker needs three minutes of it, once.

@@ -61,6 +61,10 @@ impl Round {
             doubts.rotate_left(first as usize);
             doubts.truncate(DOUBTS_MAX);
         }
+        // The first get the room for inquiries, which no tenant's trucks may take from the service's.
+        let mut doubts = std::mem::take(doubts);
+        doubts.sort_by_cached_key(|it| !self.is_services(&it.0));
+        self.patrol.doubts = doubts;
     }
 
     /// A doubt for which this slice has no room comes up again in the next.
@@ -78,7 +82,8 @@ impl Round {
                 return doubts.push(doubt);
             }
         }
-        if self.patrol.inquiries.len() < INQUIRIES_MAX {
+        let others = self.patrol.inquiries.iter().filter(|it| matches!(it.0, Inquiry::Company(_)));
+        if others.count() < INQUIRIES_MAX {
             let (times_ms, vehicles) = (start..end, doubt.vehicles.clone());
             let ask = Ask { slice: self.slice, times_ms, vehicles, ..Ask::default() };
             self.patrol.inquiries.push((Inquiry::Company(vec![doubt]), ask));
