@@ -36,9 +36,11 @@ pub fn thin(track: &[Fix]) -> Vec<Fix> {
         let away_m2 = |at: &usize| first.point.distance_m2(second[*at].point);
         let outer = outermost(second.iter()).into_iter();
         let far = outer.max_by(|a, b| away_m2(a).total_cmp(&away_m2(b)));
-        kept.extend(far.filter(|it| away_m2(it) > APART_M * APART_M).map(|it| second[it]));
+        let far = far.filter(|it| away_m2(it) > APART_M * APART_M);
+        kept.extend(far.map(|it| second[it]));
         let pauses = seconds.peek().is_none_or(|next| next[0].time_ms - last.time_ms >= PAUSE_MS);
-        if pauses && kept.last() != Some(last) {
+        // If two trackers took turns to begin a second, two fixes of each in a row would pass for jumps that last.
+        if (pauses || far.is_some()) && kept.last() != Some(last) {
             kept.push(*last);
         }
     }
