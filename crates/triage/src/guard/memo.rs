@@ -4,7 +4,7 @@
 //! times. Each question reaches a zone's outline or a corridor once. Most trucks are far from a zone's
 //! edge, and then one answer serves their whole track.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 
 use convoy_core::{Fix, Millis, Point};
 use foldhash::HashMap;
@@ -13,6 +13,9 @@ use super::plan::Corridor;
 use super::scene::FENCE_M;
 use crate::legs::{bounds, widened};
 use crate::{Cover, Rules};
+
+/// No vehicle gets further within a slice's evidence. A box around a wild fix could take in any number of zones.
+const REACH_M: f64 = 5_000.0;
 
 /// None looks further from its place than [`FENCE_M`]. Each is true well inside a zone, and false well outside.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -31,6 +34,8 @@ struct Answers {
 pub struct Memo {
     /// The box around its track.
     area: [Point; 2],
+    /// The zones that may come near that, in order. A plan may name a hundred others.
+    near: OnceCell<Vec<String>>,
     zones: RefCell<HashMap<String, Vec<Answers>>>,
     /// By the corridor's address, which the vehicle's orders keep alive, the place and the part of the width.
     corridors: RefCell<HashMap<(*const Corridor, Point, u64), bool>>,
@@ -38,8 +43,15 @@ pub struct Memo {
 
 impl Memo {
     pub fn new(track: &[Fix]) -> Self {
-        let area = bounds(track.iter().map(|it| it.point)).unwrap_or_default();
-        Self { area, zones: Default::default(), corridors: Default::default() }
+        let last = track.last().map(|it| it.point).unwrap_or_default();
+        let places = track.iter().map(|it| it.point);
+        let area = bounds(places.filter(|it| it.distance_m2(last) <= REACH_M * REACH_M));
+        Self {
+            area: area.unwrap_or_default(),
+            near: OnceCell::new(),
+            zones: Default::default(),
+            corridors: Default::default(),
+        }
     }
 
     fn is_in_area(&self, Point { lat_e7, lon_e7 }: Point) -> bool {
@@ -54,6 +66,10 @@ impl Memo {
         (question, place): (Question, Point),
         work: impl FnOnce() -> bool,
     ) -> bool {
+        let near = self.near.get_or_init(|| rules.zones_between(widened(self.area, FENCE_M)));
+        if self.is_in_area(place) && near.binary_search_by(|it| it.as_str().cmp(zone)).is_err() {
+            return false;
+        }
         let mut zones = self.zones.borrow_mut();
         let outlines = match zones.get_mut(zone) {
             Some(outlines) => outlines,
