@@ -386,6 +386,7 @@ impl Turn {
         let Self { state, round, stage, ask } = &mut *self;
         (*stage, *ask) = match std::mem::replace(stage, Stage::Speeds) {
             Stage::Tracks(stands, vehicles) => {
+                state.confirm_muster(round, &evidence);
                 state.keep_watch(round, &evidence);
                 state.end_silences(round);
                 state.patrol(round, &evidence);

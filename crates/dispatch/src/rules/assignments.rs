@@ -174,7 +174,9 @@ impl Rules {
         }
         let mut picked = self.plans.picked.lock();
         if picked.0.as_ptr() != Arc::as_ptr(&self.tags) || picked.1 != picks {
-            let vehicles = self.tags.picked(&picks);
+            // Triage sorts them in every slice, which then takes one pass.
+            let mut vehicles = self.tags.picked(&picks);
+            vehicles.sort_unstable();
             *picked = (Arc::downgrade(&self.tags), picks, vehicles);
         }
         found.extend(picked.2.iter().cloned());

@@ -62,14 +62,14 @@ impl State {
         let has_secure_zones = |vehicle| {
             round.orders(vehicle).plans.iter().any(|(_, plan)| !plan.secure_zones.is_empty())
         };
-        let (mut guards, mut sleepers) = (walk(&self.guards), BTreeSet::new());
+        let (mut guards, mut sleepers) = (walk(&self.guards), Vec::new());
         for vehicle in &round.patrol.vehicles {
             let known = guards(vehicle).filter(|guard| guard.has_past);
             if known.is_none_or(|it| it.sleeps_unsecured(silent_at_ms) && has_secure_zones(vehicle))
             {
-                sleepers.insert(vehicle.clone());
+                sleepers.push(vehicle.clone());
             }
         }
-        sleepers
+        sleepers.into_iter().collect()
     }
 }

@@ -31,6 +31,7 @@ mod track;
 mod twin;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use convoy_core::evidence::{Ask, Evidence, PackedTrack};
@@ -77,7 +78,8 @@ pub struct Guard {
 /// The guard's part of one slice.
 #[derive(Default)]
 pub struct Patrol {
-    /// Those that are guarded at some instant from the slice's start through its close.
+    /// Those that are guarded at some instant from the slice's start through its close, and perhaps
+    /// some more that have never been heard.
     pub vehicles: BTreeSet<Vehicle>,
     /// Those that no longer are, while later fixes may yet bear out a breach from before.
     pub leaving: BTreeSet<Vehicle>,
@@ -128,6 +130,11 @@ impl Guard {
 }
 
 impl Round {
+    /// From the slice's start through its close.
+    fn due_ms(&self) -> Range<Millis> {
+        self.settings.start_of(self.slice)..self.ruled_ms().end
+    }
+
     fn raise_once(&mut self, breach: Breach) {
         if !self.patrol.is_told(&breach.0, breach.1) {
             raise(self, breach);
@@ -139,17 +146,27 @@ impl State {
     /// Finds the vehicles that a slice follows.
     pub fn muster(&self, round: &mut Round) {
         let ruled_ms = round.ruled_ms();
-        let due_ms = round.settings.start_of(round.slice)..ruled_ms.end;
+        let due_ms = round.due_ms();
         let mut all = round.rules.guardable(due_ms.clone());
         all.extend(self.guards.keys().cloned());
         all.sort();
         all.dedup();
-        let mut due = Vec::new();
+        let of_alerts = BTreeSet::from_iter(self.alerts.keys().map(|it| &it.vehicle));
+        let (mut known, mut due, mut has_new) = (walk(&self.guards), Vec::new(), false);
         for vehicle in all {
+            let has_row = known(&vehicle).is_some();
+            let is_new = !has_row && !of_alerts.contains(&vehicle);
+            // Most of a slice would go into the orders of those that never report. So once one new vehicle
+            // is known to be guarded, the rest are asked about on trust. The question is no wider for it.
+            if is_new && has_new {
+                due.push(vehicle);
+                continue;
+            }
             let orders = round.orders(&vehicle);
             if orders.first_guarded_ms(&due_ms).is_some() {
+                has_new |= !has_row;
                 due.push(vehicle);
-            } else if self.guards.contains_key(&vehicle) {
+            } else if has_row {
                 match orders.first_guarded_ms(&ruled_ms) {
                     Some(_) => _ = round.patrol.leaving.insert(vehicle),
                     None => round.patrol.released.push(vehicle),
@@ -159,6 +176,18 @@ impl State {
         // Built in one go, its nodes are full.
         round.patrol.vehicles = due.into_iter().collect();
         round.patrol.risk_zones = round.rules.risk_zones(ruled_ms);
+    }
+
+    /// Lets go of those that were mustered on trust, have been heard, and are not guarded after all.
+    pub fn confirm_muster(&self, round: &mut Round, evidence: &Evidence) {
+        let heard = evidence.tracks.keys().chain(evidence.rests.keys());
+        for vehicle in heard.filter(|it| !self.guards.contains_key(*it)) {
+            if round.patrol.vehicles.contains(vehicle)
+                && round.orders(vehicle).first_guarded_ms(&round.due_ms()).is_none()
+            {
+                round.patrol.vehicles.remove(vehicle);
+            }
+        }
     }
 
     /// Takes the guarded vehicles' fixes and alarms.
@@ -234,4 +263,15 @@ fn raise(round: &mut Round, (vehicle, rule, fix, words): Breach) {
     let mut case = Case::of_silence(round.slice, &id, fix);
     case.alert.breach = Some(words);
     round.cases.insert(id, case);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "N1047")]
+    fn open_n1047_the_rows_of_a_million_guarded_vehicles_fit_the_room_beyond_a_nodes_memory() {
+        assert!(std::hint::black_box(1_000_000) * size_of::<Guard>() <= 256 << 20, "N1047");
+    }
 }

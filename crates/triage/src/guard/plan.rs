@@ -109,4 +109,14 @@ mod tests {
         assert_eq!(corridor.legs_near(place, 500.0).count(), 0);
         assert!(corridor.holds(place.moved_m([0.0, 101.0]), 1.0));
     }
+
+    #[test]
+    #[should_panic(expected = "N1048")]
+    fn open_n1048_a_route_that_is_wound_round_a_place_costs_few_legs() {
+        let place = Point::from_degrees(51.0, 9.0);
+        let corner = |at: i32| <[f64; 2]>::from((f64::from(at) / 40.0).sin_cos());
+        let line =
+            Vec::from_iter((0..10_000).map(|at| place.moved_m(corner(at).map(|it| 530.0 * it))));
+        assert!(Corridor::new(&line, 1_000).legs_near(place, 500.0).count() < 1_000, "N1048");
+    }
 }

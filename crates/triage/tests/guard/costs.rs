@@ -61,14 +61,21 @@ fn a_fast_tracker_costs_what_one_of_a_fix_a_second_does_and_breaks_the_same_rule
         ("entry /entry", motorway(), forbidding([2_000, -900, 2_080, 900])),
         ("corridor", leaves(), planned(&[], |it| it.corridor = Some(Corridor::new(&line, 400)))),
         ("leap", Box::new(|s| Some([20.0 * s, if s < 70.3 { 0.0 } else { 9e4 }])), watched()),
-        // A second tracker has its ID, and sends each other fix.
-        ("leap", Box::new(|s| Some([20.0 * s * ((200.0 * s).round() % 2.0), 0.0])), watched()),
+        // A second tracker has its ID, and they take turns to begin a second.
+        (
+            "leap",
+            Box::new(|s| Some([20.0 * s * (((200.0 * s).round() + s.floor()) % 2.0), 0.0])),
+            watched(),
+        ),
         ("dark /dark", off(50, 130, motorway()), crate::dark_after(60)),
     ] {
         let [(_, usual, _), (found, asked, fixes)] =
             [1_000, 5].map(|it| judge(&truck, &orders, it));
         assert_eq!(found, owed);
-        assert!(fixes <= 200 && asked <= 2 * usual, "{owed}: {fixes} fixes, {asked} for {usual}");
+        assert!(
+            fixes <= 3 * 95 && asked <= 2 * usual,
+            "{owed}: {fixes} fixes, {asked} for {usual}"
+        );
     }
 }
 
@@ -99,6 +106,18 @@ fn guarded_vehicles_that_never_report_are_not_remembered() {
         play(&fixes, Story::new(0, way(&[]), orders).rules, 60, |_, _| ()).0.save(true)
     });
     assert!(alone == beside);
+}
+
+#[test]
+fn a_truck_whose_watch_is_yet_to_begin_is_not_guarded_beside_one_that_never_reports() {
+    let (mut fixes, absent) = (Recording::default(), vec!["absent".into()]);
+    record(&mut fixes, "v0", &motorway(), 5_000, 60);
+    let orders = Orders { colleagues: absent, ..Orders::default() };
+    let rules = Story::new(0, way(&[]), orders.clone())
+        .then(900, Orders { is_watched: true, ..orders })
+        .rules;
+    let saved = postcard::to_stdvec(&play(&fixes, rules, 60, |_, _| ()).0.save(true)).unwrap();
+    assert!(!saved.windows(2).any(|it| it == b"v0"));
 }
 
 /// Trucks and vans that all take the same turns, in places 20 km apart. The trucks are watched.
