@@ -61,21 +61,23 @@ fn a_fast_tracker_costs_what_one_of_a_fix_a_second_does_and_breaks_the_same_rule
         ("entry /entry", motorway(), forbidding([2_000, -900, 2_080, 900])),
         ("corridor", leaves(), planned(&[], |it| it.corridor = Some(Corridor::new(&line, 400)))),
         ("leap", Box::new(|s| Some([20.0 * s, if s < 70.3 { 0.0 } else { 9e4 }])), watched()),
-        // A second tracker has its ID, and they take turns to begin a second.
-        (
-            "leap",
-            Box::new(|s| Some([20.0 * s * (((200.0 * s).round() + s.floor()) % 2.0), 0.0])),
-            watched(),
-        ),
         ("dark /dark", off(50, 130, motorway()), crate::dark_after(60)),
     ] {
         let [(_, usual, _), (found, asked, fixes)] =
             [1_000, 5].map(|it| judge(&truck, &orders, it));
         assert_eq!(found, owed);
-        assert!(
-            fixes <= 3 * 95 && asked <= 2 * usual,
-            "{owed}: {fixes} fixes, {asked} for {usual}"
-        );
+        assert!(fixes <= 100 && asked <= 2 * usual, "{owed}: {fixes} fixes, {asked} for {usual}");
+    }
+}
+
+/// With an odd count of fixes in a second, they take turns to begin one.
+#[test]
+fn two_fast_trackers_with_one_id_are_told_apart() {
+    for every_ms in [200, 40, 5] {
+        let is_second = move |s: f64| (s * 1e3 / every_ms as f64).round() % 2.0;
+        let both: Way = Box::new(move |s| Some([20.0 * s * is_second(s), 0.0]));
+        let (found, _, fixes) = judge(&both, &watched(), every_ms);
+        assert!(found == "leap" && fixes <= 3 * 95, "{every_ms}: {found:?} in {fixes} fixes");
     }
 }
 
