@@ -75,16 +75,20 @@ A column that stops at once needs the first, and a jam that loses half its track
 A share is 24 bytes in a sorted vector. It is not in a node's reservation, though the node's own limit counts it. A reducer sorts a cut's fellows once, and finds the parts with the kernel that finds clusters.
 A cut still writes a notice for each member, so a busy port logs about 20 bytes a vehicle in each slice.
 
-Three nodes of two cores ran on a real clock. The machine's load was 150 to 400, and the first two rows had three cores in all.
+Three nodes of two cores ran on a real clock. The machine's load was 130 to 400, and the port of 40,000 and the crowd had three cores in all.
 
 | | `dd199e02` | the slowest alert | the largest node | `verify --no-routes` |
 |---|---|---|---|---|
 | a port of 40,000, with arrivals and an outage | 95 s a slice, at four times the speed | 0.6 s | 160 MiB | 115 events |
 | a crowd of 200,000, four in five silent | 71 s | 0.3 s | 246 MiB | 15 events |
 | ten times that port, with its outage after 290 s | not run | 1.2 s | 434 MiB | 86 events |
-| 1.5M in depots, three in five silent, on nodes of 1,024 MiB | 1,675 MiB, and rows refused | 1.1 s | 1,062 MiB | 99,892 events |
+| 1.5M in depots, three in five silent, on nodes of 1,024 MiB | 1,675 MiB, and rows refused | 1.2 s | 985 MiB | 99,892 events, in the run before |
+| the port of 40,000 with no outage, for 22 minutes at four times the speed | 1,878 MiB of 512 | 0.2 s | 168 MiB | 109 events |
 
-No row was refused. The large port's log has four attempts that were given up, which were not traced. Those depots go on as `stationary` groups of about 40 until their trackers are back, as in 0.6.1.
+No row was refused. The depots first reached 1,062 MiB, until a reducer stopped copying the members of groups that linger. Each figure is of one run.
+The large port's log has four attempts that were given up, which were not traced. The depots go on as `stationary` groups of about 40 until their trackers are back, as in 0.6.1.
+
+The fault scenario `busy-port` takes 93 s, and its slowest alert 0.4 s. The earlier rule fails it, with 33 s and a backlog that lasts. With a port of 20,000 it passed, at 3 s.
 
 ## The upgrade
 

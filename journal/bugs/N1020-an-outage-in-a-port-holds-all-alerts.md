@@ -9,4 +9,4 @@ State: fixed. Found by an independent tester (a model), on a cluster. Release 0.
 **Fix.** [A vehicle has one share](../one-share-a-vehicle.md), and a cut is gone through once for all its pieces. A reducer stops at its next block once its attempt is given up. One block, or a cell's clustering, still runs to its end.
 The port's slowest alert takes 0.6 s, and the crowd's 0.3 s. The price is more false groups in long outages.
 
-**Tests.** The fault scenario `busy-port`; `a_reducer_stops_once_*` in `detect/tests/reducers.rs`.
+**Tests.** The fault scenario `busy-port`, which the earlier rule fails; `a_reducer_stops_once_*` in `detect/tests/reducers.rs`.
