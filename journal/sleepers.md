@@ -27,7 +27,7 @@ The changes are made on a compute thread, as the trips' are.
 
 **The first shard keeps each vehicle's latest late position,** entered at each seal. It only keeps a truck from being secured. It raises nothing.
 
-**The guard stores none of it.** It asks in each slice for those that have no past, or are silent and not secured. So erasure, retention and
+**The guard stores only [the late position](bugs/N984-forgotten-late-position-raises-exit.md).** It asks in each slice for those that have no past, or are silent and not secured. So erasure, retention and
 late positions need no second copy of their logic in triage, and four fields of the guard's row went, with two stages of a slice.
 
 | matter | how |
