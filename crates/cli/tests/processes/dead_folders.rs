@@ -4,7 +4,6 @@
 //! Never write one again. `journal/experiments/write-dead-folders.sh` shows how they came about.
 
 use std::collections::BTreeSet;
-use std::net::TcpListener;
 use std::process::Command;
 
 use convoy_client::ConnectArgs;
@@ -12,27 +11,20 @@ use convoy_core::time::rfc3339;
 
 use crate::support::{Running, Site, eventually, status};
 
-/// A folder is tied to its address, so these clusters cannot have a site's ports for their peers.
-const FIRST_PEER_PORT: u16 = 11_450;
 /// The last position came before so many slices had passed.
 const SLICES: i64 = 2_500;
 
 fn opens_whole(name: &str, nodes: u16, flags: &str) {
     let site = Site::new();
-    let mut claim = None;
-    eventually("no other test has the peers' ports", || {
-        claim = TcpListener::bind(("127.0.0.1", FIRST_PEER_PORT - 1)).ok();
-        claim.is_some()
-    });
     let archive = format!("{}/tests/dead-folders/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let unpacked = Command::new("tar").args(["-xzf", &archive]).current_dir(site.path("")).status();
     assert!(unpacked.unwrap().success());
+    let seeds =
+        Vec::from_iter((0..nodes.min(3)).map(|it| format!("127.0.0.1:{}", site.port + 50 + it)));
     let start = |node| {
+        let (own, seeds) = (site.node_flags(node), seeds.join(","));
         let words = format!(
-            "node --data node{node} --machine m{node} --listen 127.0.0.1:{} \
-             --peer-listen 127.0.0.1:{} --cores 1 --clock-speed 100 --log warn {flags}",
-            site.port + node,
-            FIRST_PEER_PORT + node
+            "node {own} --machine m{node} --seeds {seeds} --cores 1 --clock-speed 100 --log warn {flags}"
         );
         Running(site.command(&words).spawn().unwrap())
     };
@@ -73,6 +65,5 @@ fn an_upgrade_that_died_on_late_fixes_out_of_order_goes_on() {
 
 #[test]
 fn a_cluster_that_overflowed_its_stacks_after_a_long_outage_catches_up() {
-    let seeds = [0, 1, 2].map(|node| format!("127.0.0.1:{}", FIRST_PEER_PORT + node)).join(",");
-    opens_whole("outage", 4, &format!("--shards 4 --founding-nodes 4 --seeds {seeds}"));
+    opens_whole("outage", 4, "--shards 4 --founding-nodes 4");
 }
