@@ -43,6 +43,12 @@ Copies must have the same vehicles, trips, sleepers and files byte for byte, wit
 
 CI runs 12 seeds of 150 slices, and a stall of 6,000 seals. A run of 400 seeds found nothing more.
 
-MUTANTS
+| with this taken out | it |
+|---|---|
+| the fix of N1000 | fails at the third seed |
+| the loop of N1001 | overflows its stack in the stall |
+| the list of forgotten rows (N1004) | finds that the sleepers differ after 20 slices of the first seed |
+
+`scripts/check-upgrade` from 0.6.1 to `dd199e02` now fails too, with the nodes dead. So it did not get far enough to show N1002 by itself.
 
 It does not change settings on the way, let fixes expire, or drive the control log. The simulation of whole clusters does those, in the orders that a coordinator gives.

@@ -35,11 +35,12 @@ A checkpoint of changes lists the rows that are gone. Saving the table whole whe
 
 ## Measured
 
-The tester's script, on one node of 1 GiB with IDs of 120 bytes, one run each:
+The tester's script, on nodes of 1 GiB with IDs of 120 bytes, one run each:
 
 | | of the fleet's positions saved | resident at the end |
 |---|---|---|
 | `dd199e02`, as the tester ran it | 0 to 2% | at its `memory` |
 | now, after 4.9 million silent IDs | 100% | 754 MiB |
+| now, on three nodes, after 6.2 million | 100% | 736 to 746 MiB, and 823 on the way |
 
 Expiring no longer writes the leaves that it does not change, so a checkpoint's clone goes on sharing them. That was not measured by itself.
