@@ -43,4 +43,6 @@ The tester's script, on nodes of 1 GiB with IDs of 120 bytes, one run each:
 | now, after 4.9 million silent IDs | 100% | 754 MiB |
 | now, on three nodes, after 6.2 million | 100% | 736 to 746 MiB, and 823 on the way |
 
+A node that `dd199e02` had filled to its limit was also restarted on the new build. It peaked at 1,108 MiB, saved 90 to 95% in the fleet's first 30 s and all from then on, and ended at 739 MiB. No run had a fleet of millions beside the sleepers.
+
 Expiring no longer writes the leaves that it does not change, so a checkpoint's clone goes on sharing them. That was not measured by itself.
