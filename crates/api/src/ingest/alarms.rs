@@ -31,11 +31,13 @@ impl Arrival {
 
     /// Marks an alarm that was given this time, and keeps it from waiting with its position.
     pub fn spare_alarm(self, report: Report) -> Report {
+        let has_this_time = |fix: &Fix| fix.time_ms == self.time_ms && !fix.alarms.is_empty();
         match report {
-            Report::Position { vehicle, fix }
-                if fix.time_ms == self.time_ms && !fix.alarms.is_empty() =>
-            {
-                let fix = Fix { alarms: fix.alarms.dated_by(Dating::Arrival), ..fix };
+            Report::Unplaced { vehicle, reason, fix: Ok(fix) } if has_this_time(&fix) => {
+                Report::Unplaced { vehicle, reason, fix: Ok(self.date(fix, 0)) }
+            }
+            Report::Position { vehicle, fix } if has_this_time(&fix) => {
+                let fix = self.date(fix, 0);
                 if !self.is_ahead {
                     return Report::Position { vehicle, fix };
                 }

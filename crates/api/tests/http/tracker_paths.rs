@@ -167,8 +167,9 @@ async fn presses_without_a_time_in_one_request_are_not_copies_of_each_other() {
     let times = Vec::from_iter(node.fake.script.lock().kept_alarms.iter().map(|it| it.1.time_ms));
     assert_eq!(times, [0, 1, 2].map(|later_ms| times[0] + later_ms));
     json(node.get("/v1/osmand?id=a&lat=50&lon=8&alarm=sos"), 200).await;
+    json(node.get("/v1/osmand?id=without-gps&alarm=sos"), 200).await;
     let script = node.fake.script.lock();
     let stored = script.kept_alarms.iter().chain(script.saved.fixes.iter());
     let datings = Vec::from_iter(stored.map(|it| it.1.alarms.dating()));
-    assert_eq!(datings, [convoy_core::Dating::Arrival; 4]);
+    assert_eq!(datings, [convoy_core::Dating::Arrival; 5]);
 }

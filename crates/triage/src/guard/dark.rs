@@ -8,6 +8,7 @@ use super::plan::Plan;
 use super::rule::Finding::{self, Broken, IfLonely, Kept};
 use super::rule::in_words;
 use super::scene::Scene;
+use super::track::is_at;
 use crate::last_leg::{self, LEG_MS};
 use crate::machine::{Round, WATCHED_BEFORE_MS};
 use crate::state::State;
@@ -133,9 +134,10 @@ impl Guard {
             return Some(Kept);
         }
         let halt = Fix::new(last.time_ms.max(self.began_ms.unwrap_or(Millis::MIN)), last.point);
-        let stand = self.trace.stand.unwrap_or(halt);
-        // If it was not seen to stand, its last fix may be wild.
-        let few = scene.last_few().filter(|_| self.trace.stand.is_none()).unwrap_or_default();
+        let seen = self.trace.stand.filter(|it| is_at(it.point, last));
+        let stand = seen.unwrap_or(halt);
+        // If it was not seen to stand there, its last fix may be wild.
+        let few = scene.last_few().filter(|_| seen.is_none()).unwrap_or_default();
         let judge = |scene: &Scene, planned_ms: Option<Millis>| {
             let stood_ms = scene.now_ms - stand.time_ms;
             let may_stand = || few.iter().chain([&stand]).any(|it| scene.may_stand_at(it.point));

@@ -53,7 +53,7 @@ pub struct Trace {
     pub leaps: Vec<Fix>,
 }
 
-fn is_at(place: Point, fix: &Fix) -> bool {
+pub(super) fn is_at(place: Point, fix: &Fix) -> bool {
     place.distance_m(fix.point) <= STANDS_M
 }
 
