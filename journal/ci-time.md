@@ -121,7 +121,7 @@ CI refused a commit that had just passed it: schemathesis drew a new case, and f
 
 `scripts/search` tries other seeds, outside the gate. Chromium, Mosquitto, nginx and promtool are still whatever Debian has, since its archive keeps no old versions to pin.
 
-Dealing out cores replaced the runner's weights, its count of jobs, and its check for two scenarios on one core. A flood's senders now keep off the cores that its nodes are held to. So `burst`, `overload` and `swamped` are judged by time like the rest.
+Dealing out cores replaced the runner's weights, its count of jobs, and its check for two scenarios on one core. A flood's senders now keep off the cores that its nodes are held to. So `burst`, `overload` and `swamped` are judged by time like the rest. On a busy machine the first two passed, and `swamped` had an alert after 13.8 s. That is F221, which shows only in some runs, so `swamped` may be slow or not.
 With three cores for the senders and the check, `overload`'s check alone took over seven minutes on a busy machine, so they get five.
 
 The scripts of fixed bugs share their lane's eight cores, six at a time. A core each was not tried: a script's three nodes and its load would take turns on it.

@@ -473,7 +473,8 @@ impl Pagers {
     }
 
     async fn take_over(&self) {
-        let take_over = Order::TakeOver { without_lease: false, accept_loss: true };
+        let take_over =
+            Order::TakeOver { without_lease: false, without_journal: false, accept_loss: true };
         self.cluster.node(0).unwrap().order(take_over).await.unwrap();
         sleep(seconds(8.0)).await;
     }

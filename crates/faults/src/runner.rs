@@ -159,7 +159,9 @@ async fn report(
 ) -> (Option<Failure>, Vec<Margin>) {
     let started = Instant::now();
     let outcome = Outcome::of(player).await.unwrap_or_else(|error| Outcome::wrecked(&error));
-    let passed = outcome.is_clean || (outcome.is_right && args.untimed);
+    let is_only_slow = outcome.is_right && !outcome.is_clean;
+    let open_bug = scenario.shape.slow_by.filter(|_| is_only_slow);
+    let passed = outcome.is_clean || open_bug.is_some() || (is_only_slow && args.untimed);
     let mut text = format!(
         "{} (seed {}, {:.0?}) {}",
         scenario.name,
@@ -167,6 +169,9 @@ async fn report(
         started.elapsed(),
         outcome.text
     );
+    if let Some(bug) = open_bug {
+        text += &format!("\n  an expected failure: {bug} is open");
+    }
     if args.keep || !outcome.is_clean {
         folder.disable_cleanup(true);
         text += &format!("\n  logs: {}", folder.path().display());

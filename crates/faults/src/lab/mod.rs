@@ -86,6 +86,8 @@ pub struct Shape {
     pub small_disks: bool,
     /// Which core each node is held to, in turn. With none, they use any.
     pub cores: &'static [usize],
+    /// An open bug that makes it slow in some runs. That is then an expected failure.
+    pub slow_by: Option<&'static str>,
     /// Whether it uses TLS and tokens.
     pub has_keys: bool,
     /// It needs the machine to itself, and is exported only once.

@@ -65,6 +65,7 @@ const PLAIN: Shape = Shape {
     can_lose_power: false,
     small_disks: false,
     cores: &[],
+    slow_by: None,
     has_keys: false,
     is_large: false,
     memory_bytes_max: 1 << 30,

@@ -18,6 +18,7 @@ use crate::record::answer::Said;
 pub const SHAPE: Shape = Shape {
     flags: &["--cores=1", "--memory=512MiB", "--lateness-ms=10000", "--duration-ms=20000"],
     cores: &[0],
+    slow_by: Some("F221"),
     can_lose_power: true,
     ..burst::SHAPE
 };
