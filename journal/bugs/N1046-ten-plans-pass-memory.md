@@ -8,6 +8,9 @@ State: fixed. Found by an independent tester (a model). [N1047](N1047-a-million-
 
 **Fix.** A vehicle gets its row with its first fix. Rows are shared with the save. The shards are asked about 131,072 vehicles at a time.
 
+That mended the memory, but triage still fell behind on a busy machine. A profile had three quarters of its time in looking up each vehicle's tags. So a vehicle's orders are now looked up only once it has been heard.
+In the tester's script the peak is now 924 MiB, and the theft is raised after 60 s.
+
 **Cost.** Triage that is far behind reads the archive once for each such part.
 
 **Tests.** `guarded_vehicles_that_never_report_are_not_remembered` and `a_question_in_parts_has_the_same_answer` in `triage/tests/guard/costs.rs`.
