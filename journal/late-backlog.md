@@ -58,6 +58,9 @@ The changes were measured only together.
 With all of them, and convoy's own sender, the largest node went from 1,033 to 1,572 MiB, and the slowest alert took 0.8 s. A whole CI ran on the same cores meanwhile, and the nodes took each other for dead a few times.
 That is still half as much again, of which late rows may take 270 MiB by design.
 
+At half the size, `scripts/bench-capacity.py late` held: 4M vehicles from plain senders, on nodes of one pinned core and 3,276 MiB, with TLS. The largest node went from 1,341 to 2,111 MiB, and the slowest alert took 1.4 s.
+No timely fix was late, and all 14.3M late ones were kept. Its outage began 30 s into the load, so the first of those sizes is of a fleet that was still forming its groups.
+
 **The full size is not confirmed.** Two runs of `scripts/bench-capacity.py late` ended early, since the machine's disk ran short. It needs over 15 GB.
 
 ## Options that we did not build
