@@ -43,3 +43,9 @@ It held them against issues 79 to 83. "Asked" means that one of those asked for 
 | browser `guard.test.js` | also expects `stop` of the jammed truck | Asked (82, N1062); as exact |
 | browser `changes.test.js`; cli `history.rs` and `admin.rs`; Kafka's tests; `tracker_paths.rs`; the checkpoints of earlier releases; `bench-capacity.py` | more cases or assertions | Stricter |
 | `network.rs`, `version.rs`; the two tests that forge 0.6.0's checkpoint; fakes, kits and other tests | new versions, fields, signatures and shared code | As strict |
+
+## What followed
+
+The plain upgrade from 0.6.1 is in CI again. Under 32 cores the steps run in turn, so the stress scripts get every core. The right and stuck clocks of a returning bridge have a test again, which allows one more page for each press of its absence.
+A test holds that only `swamped` may be slow, and the index's wider bound is only for 84° S. K31's entry says why it has no expected failure.
+The 16 noisy seeds of `two_packs_*` have not been brought back.

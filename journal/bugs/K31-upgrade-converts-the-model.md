@@ -14,5 +14,5 @@ State: open
   it queued lessons, which it avoids for the sake of memory.
 - Converting tiles side by side. On the manual's machines of two cores that would at best halve the stop.
 
-**Expected failure.** `open_k31_*`, in `routes/tests/routes/conversion.rs`, writes 4,000 routes in the format of 0.3.0. Loading them took 95 ms of CPU, and loading the converted model 7 ms. It shows the cost, and not the positions that get `late`,
+**No expected failure now.** Only an upgrade from 0.3.0 meets this, and its test judged by a ratio of two times. That test, in `routes/tests/routes/conversion.rs`, wrote 4,000 routes in the format of 0.3.0. Loading them took 95 ms of CPU, and loading the converted model 7 ms. It shows the cost, and not the positions that get `late`,
 which takes a model of hundreds of megabytes.

@@ -205,4 +205,10 @@ mod tests {
             assert_eq!(ended, scenarios::all().len());
         }
     }
+
+    #[test]
+    fn only_one_scenario_may_be_slow() {
+        let spared = scenarios::all().into_iter().filter(|it| it.shape.slow_by.is_some());
+        assert_eq!(Vec::from_iter(spared.map(|it| it.name)), ["swamped"]);
+    }
 }

@@ -83,6 +83,8 @@ mod tests {
     #[test]
     fn the_index_misses_no_leg_anywhere_on_the_map() {
         for mut at in [[50.0, 8.0], [-84.0, 100.0], [65.0, 179.99], [0.0, -179.99]] {
+            // Near the pole the walk is narrow, so nearly every place is in it.
+            let inside_max = if at[0] < -80.0 { 990 } else { 900 };
             let mut random = StdRng::seed_from_u64(0);
             let mut step = || {
                 at = at.map(|it| it + random.random_range(-0.01..0.01));
@@ -96,7 +98,7 @@ mod tests {
                 assert_eq!(corridor.holds(place, 1.0), is_in);
                 inside += usize::from(is_in);
             }
-            assert!((100..990).contains(&inside), "{inside}");
+            assert!((100..inside_max).contains(&inside), "{inside}");
         }
     }
 
