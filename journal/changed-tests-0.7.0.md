@@ -49,3 +49,5 @@ It held them against issues 79 to 83. "Asked" means that one of those asked for 
 The plain upgrade from 0.6.1 is in CI again. Under 32 cores the steps run in turn, so the stress scripts get every core. The right and stuck clocks of a returning bridge have a test again, which allows one more page for each press of its absence.
 A test holds that only `swamped` may be slow, and the index's wider bound is only for 84° S. K31's entry says why it has no expected failure.
 The 16 noisy seeds of `two_packs_*` have not been brought back.
+
+One test changed after that reading. `a_merged_file_that_is_gone_is_not_called_lost` required a failed export of seed 0, which in CI's build had read those files ahead and was whole. It now runs six seeds, each of which must be whole or unavailable, and one of which must fail. Five do.

@@ -60,15 +60,20 @@ fn a_slow_export_outlasts_a_rolling_restart_of_the_holders_of_its_merged_files()
 /// Readers go on without a file that is lost, and its fixes are then missing from their comparisons.
 #[test]
 fn a_merged_file_that_is_gone_is_not_called_lost() {
-    run_all(0..1, async |seed| {
+    let has_failed = run_all(0..6, async |seed| {
         let remove = |cluster: &Cluster, server: usize, listed: &[String]| {
             let disk = cluster.servers[server].disk.mount();
             listed.iter().for_each(|path| disk.remove(path).unwrap());
         };
-        let (exported, _) = export_across_a_rolling_restart(seed, remove).await;
-        let failure = exported.map(|rows| rows.len());
-        assert!(matches!(failure, Err(ServiceError::Unavailable(_))), "{failure:?}");
+        let (exported, all) = export_across_a_rolling_restart(seed, remove).await;
+        match &exported {
+            // It had read that shard's files before they went.
+            Ok(rows) => assert_eq!(*rows, all),
+            Err(failure) => assert!(matches!(failure, ServiceError::Unavailable(_)), "{failure}"),
+        }
+        exported.is_err()
     });
+    assert!(has_failed.contains(&true), "no export has needed a file that was gone");
 }
 
 /// Each of its many files has the fixes of one truck alone.
