@@ -17,6 +17,7 @@ found it, its cause, the fix and what that cost.
 | [unheard-is-not-gone](unheard-is-not-gone.md) | Holding back the pieces into which silence cuts a crowd. |
 | [outages-on-winding-roads](outages-on-winding-roads.md) | A tester's outages: queues that set off and hairpins still give false convoys. |
 | [queues-and-yards](queues-and-yards.md) | More fixes of those that lost, and packs that a silent yard hid. |
+| [one-share-a-vehicle](one-share-a-vehicle.md) | Three rules for crowds that fall silent, compared by their cost, their late convoys and their false groups. It replaces the rule of the entries above. |
 | [reducers-and-the-reference](reducers-and-the-reference.md) | Four ways in which reducers judged a cut otherwise than the reference. |
 | [rates-on-one-page](rates-on-one-page.md) | Holding every rule to its stated error rates. |
 | [changing-settings](changing-settings.md) | Changing the detection settings of a running cluster. |
@@ -96,9 +97,12 @@ found it, its cause, the fix and what that cost.
 | [the-young-archive](the-young-archive.md) | A quicker form for each minute's file, and why it stays in the order of the IDs. |
 | [history](history.md) | Keeping old files apart from the logs, merged and indexed. |
 | [late-positions](late-positions.md) | Keeping positions that come after their close, each once, and trackers' alarms. |
+| [late-backlog](late-backlog.md) | A late backlog's heap profile, and the account that makes late rows give way. |
+| [panics-in-the-log](panics-in-the-log.md) | What a panic in applying an entry may cost, and the audit of those that an input could reach. |
 | [expired-repeats](expired-repeats.md) | Keeping a late repeat out of exports once its first copy has expired. |
 | [alarm-ledger](alarm-ledger.md) | Deciding each alarm once, without waiting for a slice; the defaults for an SOS; floods. |
 | [alarm-lane](alarm-lane.md) | A second cursor for each webhook, so that no message holds up an SOS. |
+| [voided-comes-first](voided-comes-first.md) | One rule for a webhook's two lanes after a restore. |
 | [repeated-alarms](repeated-alarms.md) | One rule for repeats, and where a delivery ID comes from and is stored. |
 | [alarms-at-the-door](alarms-at-the-door.md) | Why no request can drop an alarm in silence, whatever its size or shape. |
 | [going-back](going-back.md) | The epoch, why a restore turns retention off, expired objects, a lost control log, and a typo in the store. |
@@ -154,6 +158,9 @@ found it, its cause, the fix and what that cost.
 | [one-past-for-all-rules](one-past-for-all-rules.md) | One stamped past of tags, plans, zones, mutes and weights, in place of six partial ones. |
 | [two-changed-tests](two-changed-tests.md) | Whether the tests of long IDs and of fragments are as strict as before. |
 | [sleepers](sleepers.md) | A table of where each vehicle fell silent, in place of the guard's search of history. |
+| [room-for-sleepers](room-for-sleepers.md) | A bound for that table in the log, so that all copies forget the same rows. |
+| [inside-a-secure-zone](inside-a-secure-zone.md) | One definition of "inside", and what it costs honest trips. |
+| [triage-at-the-limits](triage-at-the-limits.md) | What bounds a slice's work in triage, with a benchmark of the documented limits. |
 | [silences-by-fix-times](silences-by-fix-times.md) | Gaps, outages, refusals and setting off, judged the same for any tracker; and when the first day begins. |
 | [stated-accuracy](stated-accuracy.md) | Holding an `exit` against its fixes' accuracy, at no cost to other fixes. |
 | [guarding-a-load](guarding-a-load.md) | Plans, alarms, tails and `nearby`. |
@@ -199,6 +206,7 @@ found it, its cause, the fix and what that cost.
 | [loaded-upgrade](loaded-upgrade.md) | The upgrade to 0.6.1 with 2 million vehicles. |
 | [rows-of-0.6.0](rows-of-0.6.0.md) | What became of each fault, lead and weak test that was known at release 0.6.0. |
 | [changed-tests-0.6.1](changed-tests-0.6.1.md) | Each test that changed since release 0.6.0, and whether it is as strict. |
+| [changed-tests-0.7.0](changed-tests-0.7.0.md) | The same for the fixes since the preview of 0.7.0. |
 | [changed-tests-0.6.0](changed-tests-0.6.0.md) | Each test that changed since release 0.5.0, and whether it is as strict. |
 | [repro-0.6.0](repro-0.6.0.md) | Earlier testers' scripts, guarded loads and the manual, tested before release 0.6.0. |
 | [slowness-in-the-fault-runner](slowness-in-the-fault-runner.md) | Faults that slow a machine without stopping it. |

@@ -187,11 +187,19 @@ impl Screen<'_> {
     }
 }
 
+fn bytes_of(vehicles: usize) -> u64 {
+    vehicles.saturating_mul(BYTES_A_VEHICLE) as u64
+}
+
+/// What [`room_bytes`] is while a shard has few vehicles.
+fn largest_room_bytes(fill: &Fill) -> u64 {
+    (bytes_of(fill.room) / LATE_MOST_DIVISOR).min(UNFILED_BYTES_MAX)
+}
+
 /// A shard's share of what its smallest copy lets late rows take, as far as its fleet leaves room.
 fn room_bytes(fill: &Fill) -> u64 {
-    let bytes = |vehicles: usize| vehicles.saturating_mul(BYTES_A_VEHICLE) as u64;
-    let (all, unused) = (bytes(fill.room), bytes(fill.unused()));
-    (all / LATE_OWN_DIVISOR + unused / 4).min(all / LATE_MOST_DIVISOR).min(UNFILED_BYTES_MAX)
+    let share = bytes_of(fill.room) / LATE_OWN_DIVISOR + bytes_of(fill.unused()) / 4;
+    share.min(largest_room_bytes(fill))
 }
 
 /// Whether to file so many bytes of late rows at once. A checkpoint costs time and memory for the whole
@@ -235,9 +243,10 @@ async fn commit(
     let fill = node.fill(copy);
     let (room_bytes, copies_have_room) = (room_bytes(&fill), copies_have_room(node, copy));
     // Alarms have as much room again, since the rest may keep theirs full for most of a minute.
+    // Those may have come while the fleet was smaller, and their room was at its largest.
     let has_room_for = |fix: &Fix| match fix.alarms.is_empty() {
         true => unfiled_bytes < room_bytes && copies_have_room,
-        false => unfiled_bytes < 2 * room_bytes,
+        false => unfiled_bytes < largest_room_bytes(&fill) + room_bytes,
     };
     let (mut verdicts, mut kept) = (Vec::new(), FixBatch::default());
     for (vehicle, fix) in rows {
