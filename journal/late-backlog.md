@@ -61,7 +61,9 @@ That is still half as much again, of which late rows may take 270 MiB by design.
 At half the size, `scripts/bench-capacity.py late` held: 4M vehicles from plain senders, on nodes of one pinned core and 3,276 MiB, with TLS. The largest node went from 1,341 to 2,111 MiB, and the slowest alert took 1.4 s.
 No timely fix was late, and all 14.3M late ones were kept. Its outage began 30 s into the load, so the first of those sizes is of a fleet that was still forming its groups.
 
-**The full size is not confirmed.** Two runs of `scripts/bench-capacity.py late` ended early, since the machine's disk ran short. It needs over 15 GB.
+**At the full size, memory and alerts held, but some timely fixes were late.** With 8M vehicles from plain senders, the largest node went from 2,594 to 3,996 MiB of 6,553, and the slowest known alert took 0.9 s. One slice's wait was not recorded.
+All 29M late fixes were kept. But 118,086 of them had been made with a second to spare, against 74M before. We did not find out why.
+The nodes used 0.9 of their two cores on average. The senders shared four cores, and builds ran on all of them, so those fixes may have waited in the senders. The run needs over 15 GB of disk.
 
 ## Options that we did not build
 

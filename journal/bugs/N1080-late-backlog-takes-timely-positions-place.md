@@ -1,6 +1,6 @@
 # N1080: a late backlog takes the memory and the place of timely positions
 
-State: fixed. Found by an independent tester (a model).
+State: fixed for memory and alerts. At 8M vehicles from plain senders, one run still had 118,086 timely fixes late, for a cause that is not known. Found by an independent tester (a model).
 
 **How it showed.** A quarter of 8M vehicles came back from 150 s out of reach. Nodes went from 2.8 to 6.4 GiB, and refused timely positions.
 With plain HTTP senders, 74M timely fixes ended late, and alerts took 47 s.
