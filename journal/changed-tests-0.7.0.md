@@ -46,7 +46,7 @@ It held them against issues 79 to 83. "Asked" means that one of those asked for 
 
 ## What followed
 
-The plain upgrade from 0.6.1 is in CI again. Under 32 cores the steps run in turn, so the stress scripts get every core. The right and stuck clocks of a returning bridge have a test again, which allows one more page for each press of its absence.
+The plain upgrade from 0.6.1 is in CI again. Under 32 cores the steps run in turn, so the stress scripts get every core. The right and stuck clocks of a returning bridge have a test again, which allows one more page for each press from its absence on: the stuck clock gives 7 for 4.
 A test holds that only `swamped` may be slow, and the index's wider bound is only for 84° S. K31's entry says why it has no expected failure.
 The 16 noisy seeds of `two_packs_*` have not been brought back.
 

@@ -94,14 +94,14 @@ async fn a_bridge_that_returns_gives_its_own_ids_only_to_the_presses_of_its_abse
     assert_eq!(pages([ALWAYS, &[0..50, 400..600]], &traffic).await, 5 + 2);
 }
 
-/// Those of its absence may page again, since it cannot tell them from new ones.
+/// Those from its absence on may page twice, since their vehicle has told no new time (N672).
 #[tokio::test(start_paused = true)]
 async fn a_bridge_that_returns_hides_no_press_of_a_right_or_a_stuck_clock() {
     let timed = traffic(60, &[(70, Some(70))]);
     let stuck = traffic(20, &[30, 70, 300, 450].map(|s| (s, Some(30))));
-    for (traffic, presses, of_its_absence) in [(timed, 1, 1), (stuck, 4, 2)] {
+    for (traffic, presses, in_doubt) in [(timed, 1, 1), (stuck, 4, 3)] {
         let pages = pages([ALWAYS, &[0..50, 400..600]], &traffic).await;
-        assert!((presses..=presses + of_its_absence).contains(&pages), "{pages} for {presses}");
+        assert!((presses..=presses + in_doubt).contains(&pages), "{pages} for {presses}");
     }
 }
 
