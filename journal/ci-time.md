@@ -125,3 +125,8 @@ Dealing out cores replaced the runner's weights, its count of jobs, and its chec
 With three cores for the senders and the check, `overload`'s check alone took over seven minutes on a busy machine, so they get five.
 
 The scripts of fixed bugs share their lane's eight cores, six at a time. A core each was not tried: a script's three nodes and its load would take turns on it.
+
+**What the first runs showed.** On 24 cores with a high priority, the 70 scenarios without a flood passed in ten minutes, and the nearest came to 57% of a limit. Beside builds of equal priority, four of the first eleven were too slow, since a scenario can no longer move to an idle core.
+So the run needs the machine to itself more than before. Under that load N463's script once had an alert after 15 s. Four more runs each of the new build and the old had at most 6.8 s, and the cause of that one is not known.
+
+`scripts/search` with seed 1032940913, and schemathesis with two more seeds, found nothing in the product. No test overflowed.
